@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.ChunkId;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
@@ -49,6 +50,10 @@ final class ChainDownload {
   /** See {@link AdoptionDownload#isPartial}. */
   boolean isPartial() {
     return downloads.getFirst() instanceof AdoptionDownload first && first.isPartial();
+  }
+
+  List<ChunkId> ids() {
+    return links.stream().map(Transfer::manifest).toList();
   }
 
   Groups groups() {

@@ -14,7 +14,7 @@ import java.util.List;
  *             Foreign   a table of another history was taken over
  * any      -> Placed    another has become durable
  *             Unplaced  the table adopted another history, and the file is being deleted
- *             None      no log leads on from it any more
+ *             None      no log leads on from it any more, or the next needs its room
  * </pre>
  */
 sealed interface Checkpoint {

@@ -61,6 +61,7 @@ final class Checkpoints implements Keeper {
   private final Supplier<CompletableFuture<Void>> syncLog;
   private final ServedFile lastServed;
   private final LogGap gap;
+  private final DiskRoom room;
 
   /**
    * What the catalog names. Whatever of that is on the disk, fetched by this process or an earlier
@@ -69,6 +70,13 @@ final class Checkpoints implements Keeper {
   private final Set<ChunkId> offered = new HashSet<>();
 
   private Set<ChunkId> retained = Set.of();
+
+  /** Once the disk has run short, it keeps no snapshot only for peers or for a rollback. */
+  private boolean frugal;
+
+  /** What was last fetched, unless it has become the checkpoint. */
+  private List<ChunkId> unkept = List.of();
+
   private Activity activity = Activity.READING;
   private Checkpoint checkpoint = new Checkpoint.None();
   private @Nullable FormerCheckpoint former;
@@ -112,6 +120,7 @@ final class Checkpoints implements Keeper {
     this.syncLog = syncLog;
     this.keepLogAfter = keepLogAfter;
     this.gap = new LogGap(parts);
+    this.room = new DiskRoom(parts, disk);
     this.lastServed = new ServedFile(parts, disk, syncLog, this::dropAfter);
   }
 
@@ -237,6 +246,7 @@ final class Checkpoints implements Keeper {
     lastFetch =
         new Fetch(
             () -> download.isImage(0), download::isPartial, download.stored(), lastServed.steps());
+    unkept = download.ids();
     retain();
   }
 
@@ -249,6 +259,7 @@ final class Checkpoints implements Keeper {
       schedule.settle();
       schedule.kept(!fetch.isImage.getAsBoolean());
       checkpoint = new Placed(step, table.version(), end.loadedAt(), bytesAt);
+      unkept = List.of();
       keepLogFor(end.loadedAt());
       return;
     }
@@ -296,6 +307,7 @@ final class Checkpoints implements Keeper {
   private boolean isWorthKeeping(FormerCheckpoint replaced) {
     Catalog catalog = parts.feed().catalog();
     return catalog != null
+        && !frugal
         && problem.isEmpty()
         && !parts.served().foreign()
         && replaced.leadsTo() == parts.previous().version()
@@ -370,6 +382,9 @@ final class Checkpoints implements Keeper {
 
   @Override
   public void housekeep() {
+    if (room.runsShort(activity == Activity.WRITING || !lastFetch.stored.isDone())) {
+      makeRoom();
+    }
     if (!idle()) {
       return;
     }
@@ -385,6 +400,25 @@ final class Checkpoints implements Keeper {
     if (parts.served().logId() != null && due()) {
       write();
     }
+  }
+
+  /**
+   * The checkpoint itself goes only for its successor, and while the origins could replace it. A
+   * restart before that is durable finds its chunks missing, and downloads the table.
+   */
+  private void makeRoom() {
+    frugal = true;
+    former = null;
+    if (activity == Activity.WRITING
+        && checkpoint instanceof Placed
+        && parts.recentTick() != null
+        && parts.served().moving()
+        && !parts.served().foreign()
+        && !parts.state().readers().warned()) {
+      log.info("giving up the checkpoint before the next is whole, as the disk has no room for both");
+      checkpoint = new Checkpoint.None();
+    }
+    retain();
   }
 
   private void write() {
@@ -543,6 +577,7 @@ final class Checkpoints implements Keeper {
 
   private void onDurable(Saved saved, long bytesAt) {
     checkpoint = new Placed(saved.step(), saved.version(), saved.position(), bytesAt);
+    unkept = unkept.equals(saved.step().manifests()) ? List.of() : unkept;
     problem = "";
     gap.review(saved.position());
     lastServed.checkpointed(Objects.requireNonNull(saved.logId()), saved.version());
@@ -577,6 +612,9 @@ final class Checkpoints implements Keeper {
     }
     offered.addAll(catalog.manifests());
     var wanted = new HashSet<>(offered);
+    if (frugal) {
+      wanted.retainAll(unkept);
+    }
     if (idle()) {
       wanted.removeAll(strays);
     }

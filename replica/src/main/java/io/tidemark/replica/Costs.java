@@ -68,9 +68,13 @@ final class Costs {
    * restart, in cold code, it takes up to twice that.
    */
   boolean isWorthACheckpoint(long changes, long rowBytes, long memoryBytes) {
-    return changes * MOST_BYTES_A_CHANGE
-            > Math.min((long) (storedShare * (double) rowBytes), memoryBytes)
+    return changes * MOST_BYTES_A_CHANGE > storedBytes(rowBytes, memoryBytes)
         && replayNanos(changes) > Math.max(LEAST_REPLAY_NANOS, loadNanos(rowBytes) / 2);
+  }
+
+  /** About what a checkpoint of such a table takes of the disk. */
+  long storedBytes(long rowBytes, long memoryBytes) {
+    return Math.min((long) (storedShare * (double) rowBytes), memoryBytes);
   }
 
   /** Whether a table of this size loads noticeably sooner from an image than from a download. */

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.simkit.SimDisk;
 import static java.time.Duration.ofSeconds;
 
 import io.tidemark.core.Groups;
@@ -38,6 +39,7 @@ final class Host implements AutoCloseable {
 
   Groups groups = Groups.ALL;
   Replica replica;
+  Checkpoints checkpoints;
 
   /** Makes it an agent. */
   Path sharedFile;
@@ -78,11 +80,15 @@ final class Host implements AutoCloseable {
             new Target.ByRollout("s"),
             new Errands(),
             parts ->
-                new Checkpoints(
+                checkpoints = new Checkpoints(
                     parts,
                     host.disk(),
                     after -> keepsLogAfter = after,
                     () -> CompletableFuture.completedFuture(null)));
+  }
+
+  SimDisk disk() {
+    return host.disk();
   }
 
   private void permitAnyDrain() {

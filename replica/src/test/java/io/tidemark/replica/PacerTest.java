@@ -22,6 +22,7 @@ class PacerTest {
   private long takesNanos;
 
   private long tookNanos;
+  private double stolenPerRun;
   private final Env env =
       new Env(
           new Clock() {
@@ -33,6 +34,11 @@ class PacerTest {
             @Override
             public long threadNanos() {
               return ranNanos;
+            }
+
+            @Override
+            public double stolenPerRun() {
+              return stolenPerRun;
             }
 
             @Override
@@ -76,6 +82,17 @@ class PacerTest {
 
     env.every(ofMillis(5), budget::streamIsLate);
     assertThat(coresUsed()).as("changes wait").isBetween(0.2, 0.3);
+  }
+
+  @Test
+  void timeThatIsStolenFromTheMachineDoesNotPassForACrowd() {
+    budget = new Pacer(env, 0.45, new StagingAccount(1));
+    takesNanos = 2 * TASK_NANOS;
+    stolenPerRun = 1;
+    stageForEver();
+    assertThat(coresUsed()).isBetween(0.4, 0.5);
+    stolenPerRun = 0.3;
+    assertThat(coresUsed()).as("and short of cores too").isBetween(0.2, 0.3);
   }
 
   private double coresUsed() {

@@ -145,6 +145,11 @@ final class CheckpointSchedule {
             && served.costs().isWorthAnImage(table.rowBytes()));
   }
 
+  /** Whether one that starts now could as well wait, should a stage come to need its time. */
+  boolean couldWait() {
+    return need.compareTo(Need.OUTDATED) < 0 && !parts.budget().isRacing();
+  }
+
   private boolean isBeingReplaced() {
     Catalog catalog = parts.feed().catalog();
     return catalog != null

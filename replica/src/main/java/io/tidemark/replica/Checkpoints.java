@@ -49,7 +49,11 @@ final class Checkpoints implements Keeper {
   private enum Activity {
     READING,
     IDLE,
-    WRITING
+    WRITING,
+    /** The same, of one that could wait. */
+    WRITING_AT_LEISURE,
+    /** That has been told to stop. */
+    GIVING_WAY
   }
 
   private final ReplicaParts parts;
@@ -77,7 +81,7 @@ final class Checkpoints implements Keeper {
   /** What was last fetched, unless it has become the checkpoint. */
   private List<ChunkId> unkept = List.of();
 
-  private Activity activity = Activity.READING;
+  private volatile Activity activity = Activity.READING;
   private Checkpoint checkpoint = new Checkpoint.None();
   private @Nullable FormerCheckpoint former;
   private Optional<Saved> found = Optional.empty();
@@ -186,6 +190,10 @@ final class Checkpoints implements Keeper {
 
   private boolean idle() {
     return activity == Activity.IDLE;
+  }
+
+  private boolean isWriting() {
+    return activity == Activity.WRITING || activity == Activity.WRITING_AT_LEISURE;
   }
 
   private boolean hasAllGroups() {
@@ -382,7 +390,10 @@ final class Checkpoints implements Keeper {
 
   @Override
   public void housekeep() {
-    if (room.runsShort(activity == Activity.WRITING || !lastFetch.stored.isDone())) {
+    if (activity == Activity.WRITING_AT_LEISURE && parts.budget().isRacing()) {
+      activity = Activity.GIVING_WAY;
+    }
+    if (room.runsShort(isWriting() || !lastFetch.stored.isDone())) {
       makeRoom();
     }
     if (!idle()) {
@@ -409,7 +420,7 @@ final class Checkpoints implements Keeper {
   private void makeRoom() {
     frugal = true;
     former = null;
-    if (activity == Activity.WRITING
+    if (isWriting()
         && checkpoint instanceof Placed
         && parts.recentTick() != null
         && parts.served().moving()
@@ -417,6 +428,7 @@ final class Checkpoints implements Keeper {
         && !parts.state().readers().warned()) {
       log.info("giving up the checkpoint before the next is whole, as the disk has no room for both");
       checkpoint = new Checkpoint.None();
+      activity = Activity.WRITING;
     }
     retain();
   }
@@ -425,6 +437,7 @@ final class Checkpoints implements Keeper {
     // Until then the host may go back to release 0.4.1, which reads no image.
     Catalog catalog = parts.feed().catalog();
     boolean asImage = catalog != null && catalog.features().contains(Features.RELEASE_5);
+    boolean couldWait = schedule.couldWait() && checkpoint instanceof Placed && !gap.exists();
     var writer = parts.chunks().write();
     var state = parts.served().capture();
     var written =
@@ -434,7 +447,8 @@ final class Checkpoints implements Keeper {
             table.groups(),
             asImage,
             writer,
-            schedule.cores());
+            schedule.cores(),
+            () -> activity != Activity.GIVING_WAY);
     var _ =
         written.thenAcceptAsync(
             image -> parts.served().costs().stored(state.scan().rowBytes(), image.bytes()),
@@ -445,6 +459,7 @@ final class Checkpoints implements Keeper {
         table.position(),
         parts.served().appliedBytes(),
         writer::close);
+    activity = couldWait ? Activity.WRITING_AT_LEISURE : activity;
   }
 
   /** Keeps nothing older than the origins' log, so that erased rows leave this disk with it. */
@@ -560,12 +575,13 @@ final class Checkpoints implements Keeper {
         .thenCompose(saved -> parts.env().offload(() -> file.save(saved, begunIn)))
         .whenCompleteAsync(
             (saved, error) -> {
+              boolean gaveWay = activity == Activity.GIVING_WAY;
               activity = Activity.IDLE;
               if (begunIn != file.era()) {
                 log.debug("dropped a checkpoint of the former history");
               } else if (error == null) {
                 onDurable(saved, bytesAt);
-              } else {
+              } else if (!gaveWay) {
                 problem = "could not write a checkpoint: " + Failures.describe(error);
                 schedule.outdated();
                 keepLogAfter.accept(table.position());

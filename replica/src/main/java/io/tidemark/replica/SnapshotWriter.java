@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Digest;
@@ -68,12 +69,15 @@ public final class SnapshotWriter {
     return new SnapshotWriter(state, Groups.ALL, null, writer, paced, allowance).start();
   }
 
-  /** As {@link #write}, for a snapshot that stays on its machine, or an image of memory. */
+  /**
+   * As {@link #write}, for a snapshot that stays on its machine, or an image of memory. It fails
+   * once it is no longer wanted.
+   */
   static CompletableFuture<Catalog.Transfer> checkpoint(
-      Env env, ExactState state, Groups held, boolean asImage, Chunks.Writer writer, double cores) {
+      Env env, ExactState state, Groups held, boolean asImage, Chunks.Writer writer, double cores, BooleanSupplier wanted) {
     ImageWriter image = asImage ? new ImageWriter(state.scan()) : null;
     return new SnapshotWriter(
-            state, held, image, writer, new Pacer(env, cores).paced(env), _ -> true)
+            state, held, image, writer, new Pacer(env, cores).paced(env), _ -> wanted.getAsBoolean())
         .start();
   }
 

@@ -151,7 +151,8 @@ class Site:
     def fill(self, changes: float, host: Host | None = None) -> None:
         run(self.writes(FILL_RATE, changes / FILL_RATE))
         if host:
-            seconds_until(lambda: host.status().get("position") == status(self.url)["head"])
+            ask = host.status
+            seconds_until(lambda: ask().get("position") == status(self.url)["head"])
         time.sleep(1)  # The log is on its way to the disks.
 
     def copy(self, source: str, target: str) -> None:

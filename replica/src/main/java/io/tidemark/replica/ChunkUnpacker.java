@@ -1,5 +1,8 @@
 package io.tidemark.replica;
 
+import java.util.function.Predicate;
+import java.util.List;
+import java.util.ArrayList;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Turn;
@@ -21,7 +24,15 @@ final class ChunkUnpacker {
 
   private record Unpacked(Prepared chunk, Buffers buffers) {}
 
-  static final int MOST_AHEAD = 6;
+  /** Enough for every core, and for those that are being read or copied, if the heap allows. */
+  static final int MOST_AHEAD =
+      Math.clamp(
+          Math.min(
+              Runtime.getRuntime().availableProcessors() + 4,
+              Runtime.getRuntime().maxMemory() / (32 << 20)),
+          6,
+          16);
+
   private static final int FEW_AHEAD = 3;
 
   /** Unpacking takes seven times as long as placing, and no increment is saved until it is done. */
@@ -41,7 +52,7 @@ final class ChunkUnpacker {
 
   private final AtomicLong workNanos = new AtomicLong();
   private @Nullable CompletableFuture<ChunkReader> reader;
-  private @Nullable Unpacked lent;
+  private final List<Unpacked> lent = new ArrayList<>();
   private int underWay;
   private boolean ended;
 
@@ -57,19 +68,23 @@ final class ChunkUnpacker {
     this.wake = wake;
     this.failed = failed;
     int most = Double.isInfinite(parts.settings().stagingCores()) ? AHEAD_AT_AN_ORIGIN : MOST_AHEAD;
-    mostAhead = parts.budget().unlimited() ? most : FEW_AHEAD;
+    mostAhead = parts.budget().unlimited() ? most : FEW_AHEAD + (int) Math.min(parts.settings().stagingCores(), FEW_AHEAD);
     turn = new Turn(parts.env(), Turn.Work.UNPACK_CHUNKS, wake);
   }
 
   /**
-   * The next chunk, which is valid until the next call, or null if none is at hand; {@code wake}
-   * runs when that changes.
+   * The next chunk, or null if none is at hand; {@code wake} runs when that changes. It is valid
+   * until a call at which it is no longer being read.
    */
-  @Nullable Prepared poll() {
-    if (lent != null) {
-      buffers.add(lent.buffers());
+  @Nullable Prepared poll(Predicate<Prepared> isRead) {
+    for (Unpacked done : lent.stream().filter(each -> !isRead.test(each.chunk())).toList()) {
+      lent.remove(done);
+      buffers.add(done.buffers());
     }
-    lent = unpacked.poll();
+    Unpacked next = unpacked.poll();
+    if (next != null) {
+      lent.add(next);
+    }
     if (inUse() == 0 && turn.isOver()) {
       turn.release();
     }
@@ -91,11 +106,11 @@ final class ChunkUnpacker {
     } else if (!turn.isHeld()) {
       buffers.clear();
     }
-    return lent == null ? null : lent.chunk();
+    return next == null ? null : next.chunk();
   }
 
   private int inUse() {
-    return underWay + unpacked.size() + (lent == null ? 0 : 1);
+    return underWay + unpacked.size() + lent.size();
   }
 
   private boolean hasRoom() {

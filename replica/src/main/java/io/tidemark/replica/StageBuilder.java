@@ -30,7 +30,7 @@ final class StageBuilder {
 
   private static final int MOST_PASSES = 5;
 
-  /** So many of an image's chunks may be with workers at once. */
+  /** So many chunks may be with workers at once, to be copied. */
   private static final int MOST_COPYING = 6;
 
   /** Whom it works for. */
@@ -154,7 +154,7 @@ final class StageBuilder {
     if (!filling && copying >= (intake.exhausted() ? 1 : MOST_COPYING)) {
       return false;
     }
-    Prepared chunk = filling ? null : intake.poll();
+    Prepared chunk = filling ? null : intake.poll(staged::isCopying);
     if (chunk != null) {
       start(staged, chunk);
       filling = true;
@@ -166,6 +166,9 @@ final class StageBuilder {
       }
 
       filling = staged.fill(FILL_PIECE);
+      if (!filling) {
+        awaitsWorkers(staged); // A snapshot's chunk may now be copied.
+      }
 
       return true;
     }

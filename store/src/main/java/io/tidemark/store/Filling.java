@@ -30,11 +30,13 @@ final class Filling {
   private int number;
   private int next;
 
-  /** The entries of the shard at hand that are in its buckets. */
+  /** The entries of the shard at hand that are in its buckets, or have been copied. */
   private final BitSet packed = new BitSet();
 
   /** That of the shard at hand, if this is a snapshot's chunk. */
   private @Nullable ShardPlan plan;
+
+  private List<Copying.Reserved> copied = List.of();
 
   Filling(
       Engine engine,
@@ -55,6 +57,11 @@ final class Filling {
     this.delta = delta;
     bytes = prepared.rows.array();
     number = prepared.firstShard;
+  }
+
+  /** Each wanted shard's own rows have been copied. It takes each off this list as it links it. */
+  void takeOver(List<Copying.Reserved> shards) {
+    copied = shards;
   }
 
   /** Places about {@code budget} rows, and says whether any are left. */
@@ -136,8 +143,13 @@ final class Filling {
       }
       List<byte[]> lacking = planned.match == null ? List.of() : planned.match.lacking();
       int indexed = part.entries.size() - packed.cardinality() + lacking.size();
-      // Rows that equal the served ones ask for no room, but their index takes some.
-      if (indexed > 0) {
+      if (!copied.isEmpty()) {
+        staged[number].index(copied.removeFirst().index());
+        staged[number].slots = planned.ownRows.cardinality();
+        staged[number].looseSlots = planned.smallOwnRows;
+        packed.or(planned.ownRows);
+      } else if (indexed > 0) {
+        // Rows that equal the served ones ask for no room, but their index takes some.
         engine.requireRoomToStage(2L * Long.BYTES * indexed);
         engine.shards.rebuild(staged[number], indexed);
       }

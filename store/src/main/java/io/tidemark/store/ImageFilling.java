@@ -3,44 +3,16 @@ package io.tidemark.store;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 
-/**
- * Puts an {@link ImageChunk} into a stage's shards. The writer only {@linkplain #reserve allocates}
- * the blocks, and later {@linkplain #link links} each shard's index. In between any thread
- * {@linkplain #copy fills} them, as nothing else leads to them yet.
- */
-final class ImageFilling {
-  /**
-   * One shard's memory.
-   *
-   * @param blocks for each row; 0 for one in pages, which the writer places itself
-   */
-  private record Reserved(int number, ImageChunk.Part part, long index, long[] blocks) {}
-
-  private enum Phase {
-    RESERVED,
-    COPIED,
-    ENDED
-  }
-
-  private final Engine engine;
+/** Puts an {@link ImageChunk} into a stage's shards. The writer itself places rows in pages. */
+final class ImageFilling extends Copying {
   private final ImageChunk chunk;
-  private final long step;
-  private final List<Reserved> shards = new ArrayList<>();
-
-  /** Changes under the lock, which is held while the blocks are filled. */
-  private volatile Phase phase = Phase.RESERVED;
-
-  private boolean handedOut;
 
   ImageFilling(Engine engine, ImageChunk chunk) {
-    this.engine = engine;
+    super(engine);
     this.chunk = chunk;
-    step = engine.reclaimer.step();
   }
 
   /** Takes memory for these shards. If that throws, it must be {@linkplain #discard discarded}. */
@@ -50,54 +22,21 @@ final class ImageFilling {
         continue;
       }
       ImageChunk.Part part = chunk.part(number);
-      var blocks = new long[part.lengths().length];
-      engine.requireRoomToStage(2L * Long.BYTES * blocks.length);
-      long index = blocks.length == 0 ? Index.EMPTY : engine.shards.newIndex(number, blocks.length);
-      shards.add(new Reserved(number, part, index, blocks));
+      long[] blocks = reserve(number, part.lengths().length, part.lengths().length).blocks();
       for (int row = 0; row < blocks.length; row++) {
-        if (!part.paged().get(row)) {
-          engine.requireRoomToStage(part.lengths()[row]);
-          blocks[row] = engine.drafting.allocate(Block.HEADER_BYTES + part.lengths()[row]);
-        }
+        blocks[row] = part.paged().get(row) ? 0 : allocate(part.lengths()[row]);
       }
-    }
-  }
-
-  /** Whether its {@link #copy} has yet to be given to a thread, which the caller then does. */
-  boolean handOut() {
-    boolean first = !handedOut;
-    handedOut = true;
-    return first;
-  }
-
-  /** Does nothing if it has been done, or the blocks have been given up. Safe on any thread. */
-  synchronized void copy() {
-    if (phase == Phase.RESERVED) {
-      shards.forEach(this::copy);
-      phase = Phase.COPIED;
     }
   }
 
   /** Rows come in the order of the index, so it is filled from front to back. */
-  private void copy(Reserved shard) {
-    Index.cleared(shard.index);
-    for (int row = 0; row < shard.blocks.length; row++) {
-      long block = shard.blocks[row];
-      if (block != 0) {
-        int offset = shard.part.offsets()[row];
-        int length = shard.part.lengths()[row];
-        long hashed = Slot.ofHash(keyHash(shard.number, offset, length));
-        Block.writeHeader(block, step, hashed, shard.number, length);
-        Block.write(Block.body(block), chunk.bytes, offset, length);
-        Seal.write(block, Slot.ROW, chunk.sealOf(offset, length));
-        long slot = Slot.withAddress(hashed | Slot.ROW, block);
-        int position = Index.positionOf(shard.index, slot, 0);
-        if (position < 0) {
-          throw Block.damaged(shard.number);
-        }
-        Index.set(shard.index, position, slot);
-      }
-    }
+  @Override
+  void copy(Reserved shard, int row) {
+    ImageChunk.Part part = chunk.part(shard.number());
+    int offset = part.offsets()[row];
+    int length = part.lengths()[row];
+    long keyHash = keyHash(shard.number(), offset, length);
+    write(shard, row, keyHash, chunk.bytes, offset, length, chunk.sealOf(offset, length));
   }
 
   private long keyHash(int shard, int row, int length) {
@@ -108,15 +47,16 @@ final class ImageFilling {
     return hash;
   }
 
-  boolean isCopied() {
-    return phase == Phase.COPIED;
+  @Override
+  boolean isOf(Prepared other) {
+    return chunk.equals(other);
   }
 
-  /** Gives the stage its shards. If that throws, it must be discarded. */
+  @Override
   void link(Shard[] served, Shard[] staged, BitSet replaced) {
     copy();
     while (!shards.isEmpty()) {
-      int number = shards.getLast().number;
+      int number = shards.getLast().number();
       Decoder.require(!replaced.get(number), "a shard is staged twice");
       staged[number] = engine.shards.emptyTwin(served[number]);
       replaced.set(number);
@@ -125,9 +65,9 @@ final class ImageFilling {
   }
 
   private void link(Reserved reserved, Shard shard) {
-    ImageChunk.Part part = reserved.part;
-    shard.index(reserved.index);
-    shard.slots = reserved.blocks.length - part.paged().cardinality();
+    ImageChunk.Part part = chunk.part(shard.number);
+    shard.index(reserved.index());
+    shard.slots = reserved.blocks().length - part.paged().cardinality();
     shard.looseSlots = part.smallRows();
     shard.count(part.totals());
     if (part.buckets().length > 0) {
@@ -147,21 +87,5 @@ final class ImageFilling {
     engine.requireRoomToStage(length);
     engine.shards.link(
         shard, 0, engine.shards.newImage(keyHash, 0, true, chunk.bytes, offset, length, 0));
-  }
-
-  /** Gives up what it has not linked, once no thread is filling that. */
-  synchronized void discard() {
-    phase = Phase.ENDED;
-    for (Reserved shard : shards) {
-      if (shard.index != Index.EMPTY) {
-        engine.reclaimer.retire(Index.block(shard.index));
-      }
-      for (long block : shard.blocks) {
-        if (block != 0) {
-          engine.reclaimer.retire(block);
-        }
-      }
-    }
-    shards.clear();
   }
 }

@@ -35,6 +35,11 @@ public final class PreparedChunk implements Prepared {
           && totals.rowBytes() <= RowLayout.MAX_BYTES;
     }
 
+    boolean isPaged(byte[] rows) {
+      int tags = keyOffset + keyLength;
+      return tags < rowOffset + rowLength && rows[tags] == RowLayout.PAGED;
+    }
+
     boolean hasBytesOf(long image, byte[] rows) {
       return Block.length(image) == rowLength
           && Block.equal(Block.body(image), rows, rowOffset, rowLength);

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.core.RowChunk;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
@@ -20,6 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class ShardPlan {
   /** The entries that are in the shard's buckets, be those shared or its own. */
   final BitSet inBuckets = new BitSet();
+
+  /**
+   * Those that are only to be copied into blocks of their own: no served row equals them, they are
+   * not in pages, and their keys are known to differ.
+   */
+  final BitSet ownRows = new BitSet();
+
+  /** The sizes of those, close together for the writer, and how many a bucket could take. */
+  final int[] rowLengths;
+
+  int smallOwnRows;
 
   /** Null unless it shares the served buckets. */
   final @Nullable BucketMatch match;
@@ -54,6 +66,16 @@ final class ShardPlan {
     }
     if (served.index() != Index.EMPTY) {
       findEqualRows(part.entries, rows, shards, dictionary);
+    }
+    rowLengths = new int[part.hashesDiffer ? part.entries.size() : 0];
+    for (int i = inBuckets.nextClearBit(0); i < rowLengths.length; i = inBuckets.nextClearBit(i + 1)) {
+      Entry entry = part.entries.get(i);
+      boolean shared = i < equalSlots.length && equalSlots[i] != 0;
+      if (entry.kind() == RowChunk.Kind.ROW && !shared && !entry.isPaged(rows)) {
+        ownRows.set(i);
+        rowLengths[i] = entry.rowLength();
+        smallOwnRows += entry.small() ? 1 : 0;
+      }
     }
   }
 

@@ -61,8 +61,11 @@ public final class Stage {
   private @Nullable Editing editing;
   private @Nullable Replay replay;
 
-  /** An image's chunks that have their memory, and have yet to be linked. */
-  private final List<ImageFilling> copies = new ArrayList<>();
+  /** Chunks that other threads may copy, and that have yet to be linked. */
+  private final List<Copying> copies = new ArrayList<>();
+
+  /** The last of those, until it has all its memory. */
+  private @Nullable SnapshotCopying reserving;
 
   /** What a {@link Replay} has done to the digests. */
   private GroupDigests.Sums replayedSums = new GroupDigests.Sums();
@@ -123,7 +126,13 @@ public final class Stage {
   public void startReplacing(Prepared chunk, IntPredicate wanted) {
     switch (chunk) {
       case PreparedChunk prepared -> {
-        start(prepared, wanted, false);
+        requireBetweenChunks();
+        reserving = SnapshotCopying.of(engine, prepared, served, wanted);
+        if (reserving == null) {
+          start(prepared, wanted, false);
+        } else {
+          copies.add(reserving);
+        }
         engine.allocator.expect(prepared.forAllShards(prepared.rows.length()));
         formerExcess = formerExcess.plus(prepared.formerExcess);
       }
@@ -133,8 +142,9 @@ public final class Stage {
         long tableBytes = image.bytesFor(held.shareOf(Shards.COUNT));
         engine.allocator.expect(tableBytes);
         engine.dictionary.allowFor(tableBytes);
-        copies.add(new ImageFilling(engine, image));
-        alter(Phase.LOADING, () -> copies.getLast().reserve(wanted.and(held::hasShard)));
+        var copy = new ImageFilling(engine, image);
+        copies.add(copy);
+        alter(Phase.LOADING, () -> copy.reserve(wanted.and(held::hasShard)));
       }
     }
   }
@@ -225,7 +235,7 @@ public final class Stage {
 
   private void requireBetweenChunks() {
     requirePhase(Phase.LOADING);
-    require(filling == null && editing == null, "a chunk has rows left to place");
+    require(filling == null && editing == null && reserving == null, "a chunk has rows left to place");
   }
 
   /**
@@ -239,26 +249,34 @@ public final class Stage {
   public boolean fill(int budget) {
     Filling rows = filling;
     Editing changed = editing;
-    if (rows != null) {
+    SnapshotCopying copy = reserving;
+    if (copy != null) {
+      alter(Phase.LOADING, () -> reserving = copy.reserve(budget) ? copy : null);
+    } else if (rows != null) {
       alter(Phase.LOADING, () -> filling = rows.advance(budget) ? rows : null);
     } else if (changed != null) {
       alter(Phase.LOADING, () -> editing = changed.advance(budget) ? changed : null);
     }
-    return filling != null || editing != null;
+    return filling != null || editing != null || reserving != null;
   }
 
   /**
-   * Takes the shards of an image that {@linkplain #nextTask tasks} have copied, and says how many
-   * of its chunks are still out. Sealing it finishes those. Throws as {@link #fill} does.
+   * Takes the shards that {@linkplain #nextTask tasks} have copied, and says how many
+   * chunks are still out. Sealing it finishes those. Throws as {@link #fill} does.
    */
   public int linkCopies() {
     if (!copies.isEmpty()) {
-      copies.stream().filter(ImageFilling::isCopied).toList().forEach(this::link);
+      copies.stream().filter(Copying::isCopied).toList().forEach(this::link);
     }
     return copies.size();
   }
 
-  private void link(ImageFilling copy) {
+  /** Whether it still reads a chunk that it has been given, though {@link #fill} is done with it. */
+  public boolean isCopying(Prepared chunk) {
+    return copies.stream().anyMatch(copy -> copy.isOf(chunk));
+  }
+
+  private void link(Copying copy) {
     alter(Phase.LOADING, () -> copy.link(served, shards, replaced));
     copies.remove(copy);
   }
@@ -362,8 +380,8 @@ public final class Stage {
    * there is none for now.
    */
   public @Nullable Runnable nextTask() {
-    for (ImageFilling copy : copies) {
-      if (copy.handOut()) {
+    for (Copying copy : copies) {
+      if (!copy.equals(reserving) && copy.handOut()) {
         return copy::copy;
       }
     }
@@ -595,7 +613,7 @@ public final class Stage {
         editing.rows.close();
       }
       edits.discard();
-      copies.forEach(ImageFilling::discard);
+      copies.forEach(Copying::discard);
       copies.clear();
       end(shards);
       table.dropStage();

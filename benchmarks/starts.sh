@@ -8,6 +8,8 @@ starts=$(dirname "$(readlink -f "$0")")/starts.py
 work=$(mktemp -d -p /dev/shm)
 trap 'rm -rf "$work"' EXIT
 port=${PORT_BASE:-7600}
+# A disk remembers its origin's address, which must not be another table's later.
+[[ ! $prepare ]] || port=$((port + 100))
 
 # Takes the cores, the table's name and the arguments of starts.py. Nodes work on copies in memory.
 site() {

@@ -156,6 +156,11 @@ final class ChainDownload {
     return all(downloads.stream().map(Download::stored).toList());
   }
 
+  /** About how much of it has come from other nodes. */
+  long arrivedBytes() {
+    return (long) (progress() * (double) groups.shareOf(links.stream().mapToLong(Transfer::bytes).sum()));
+  }
+
   /** As {@link Download#progress}. */
   double progress() {
     double arrived = 0;

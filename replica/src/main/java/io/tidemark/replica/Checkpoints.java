@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import java.util.function.LongSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -75,7 +76,10 @@ final class Checkpoints implements Keeper {
 
   private Set<ChunkId> retained = Set.of();
 
-  /** Once the disk has run short, it keeps no snapshot only for peers or for a rollback. */
+  /** Of the last checkpoint that it has written itself, so far. */
+  private volatile long writtenBytes;
+
+  /** While the disk runs short, it keeps no snapshot only for peers or for a rollback. */
   private boolean frugal;
 
   /** What was last fetched, unless it has become the checkpoint. */
@@ -92,10 +96,11 @@ final class Checkpoints implements Keeper {
   private Set<ChunkId> strays = Set.of();
 
   private Fetch lastFetch =
-      new Fetch(() -> false, () -> false, CompletableFuture.completedFuture(null), List.of());
+      new Fetch(() -> 0, () -> false, () -> false, CompletableFuture.completedFuture(null), List.of());
 
   /** A step's download, and the steps since the checkpoint before that one was noted. */
   private record Fetch(
+      LongSupplier arrivedBytes,
       BooleanSupplier isImage,
       BooleanSupplier isPartial,
       CompletableFuture<Void> stored,
@@ -253,8 +258,9 @@ final class Checkpoints implements Keeper {
   public void fetching(ChainDownload download) {
     lastFetch =
         new Fetch(
-            () -> download.isImage(0), download::isPartial, download.stored(), lastServed.steps());
+            download::arrivedBytes, () -> download.isImage(0), download::isPartial, download.stored(), lastServed.steps());
     unkept = download.ids();
+    room.restart();
     retain();
   }
 
@@ -393,7 +399,9 @@ final class Checkpoints implements Keeper {
     if (activity == Activity.WRITING_AT_LEISURE && parts.budget().isRacing()) {
       activity = Activity.GIVING_WAY;
     }
-    if (room.runsShort(isWriting() || !lastFetch.stored.isDone())) {
+    if (!isWriting() && lastFetch.stored.isDone()) {
+      frugal = false;
+    } else if (room.runsShort(writtenBytes + lastFetch.arrivedBytes.getAsLong())) {
       makeRoom();
     }
     if (!idle()) {
@@ -438,6 +446,8 @@ final class Checkpoints implements Keeper {
     Catalog catalog = parts.feed().catalog();
     boolean asImage = catalog != null && catalog.features().contains(Features.RELEASE_5);
     boolean couldWait = schedule.couldWait() && checkpoint instanceof Placed && !gap.exists();
+    writtenBytes = 0;
+    room.restart();
     var writer = parts.chunks().write();
     var state = parts.served().capture();
     var written =
@@ -448,7 +458,9 @@ final class Checkpoints implements Keeper {
             asImage,
             writer,
             schedule.cores(),
-            () -> activity != Activity.GIVING_WAY);
+            bytes -> {
+ writtenBytes = bytes;
+ return activity != Activity.GIVING_WAY; });
     var _ =
         written.thenAcceptAsync(
             image -> parts.served().costs().stored(state.scan().rowBytes(), image.bytes()),

@@ -17,6 +17,11 @@ final class DiskRoom {
   private final Disk disk;
   private boolean measuring;
   private long freeBytes = Long.MAX_VALUE;
+
+  /** What is free, with what the host has written: as last measured, and at its highest. */
+  private long roomBytes;
+
+  private long mostRoomBytes;
   private long mostFreeBytes;
 
   DiskRoom(ReplicaParts parts, Disk disk) {
@@ -24,20 +29,30 @@ final class DiskRoom {
     this.disk = disk;
   }
 
-  /** Is asked a few times a second. It goes by the measurement that the call before began. */
-  boolean runsShort(boolean writing) {
-    long tableBytes =
-        parts.served().costs().storedBytes(parts.table().rowBytes(), parts.table().memoryBytes());
-    if (!writing || tableBytes < parts.settings().reloadSavesBytes()) {
-      freeBytes = Long.MAX_VALUE;
-      mostFreeBytes = 0;
-      return false;
-    }
-    measure();
-    return freeBytes < tableBytes / LOW_SHARE && mostFreeBytes > tableBytes / OWN_DOING_SHARE;
+  /** Forgets what it has seen, as other writing begins. */
+  void restart() {
+    freeBytes = Long.MAX_VALUE;
+    mostFreeBytes = 0;
+    mostRoomBytes = 0;
   }
 
-  private void measure() {
+  /**
+   * Whether the host's own writing is filling the disk. What others fill, they would fill again. It
+   * is asked a few times a second, and goes by the measurement that the call before began.
+   */
+  boolean runsShort(long writtenBytes) {
+    long tableBytes =
+        parts.served().costs().storedBytes(parts.table().rowBytes(), parts.table().memoryBytes());
+    if (tableBytes < parts.settings().reloadSavesBytes()) {
+      return false;
+    }
+    measure(writtenBytes);
+    return freeBytes < tableBytes / LOW_SHARE
+        && mostFreeBytes > tableBytes / OWN_DOING_SHARE
+        && mostRoomBytes - roomBytes < tableBytes / LOW_SHARE;
+  }
+
+  private void measure(long writtenBytes) {
     if (!measuring) {
       measuring = true;
       parts
@@ -46,7 +61,11 @@ final class DiskRoom {
           .whenComplete((bytes, error) -> {
             measuring = false;
             freeBytes = error == null ? bytes : Long.MAX_VALUE;
-            mostFreeBytes = Math.max(mostFreeBytes, error == null ? bytes : 0);
+            if (error == null) {
+              roomBytes = bytes + writtenBytes;
+              mostRoomBytes = Math.max(mostRoomBytes, roomBytes);
+              mostFreeBytes = Math.max(mostFreeBytes, bytes);
+            }
           });
     }
   }

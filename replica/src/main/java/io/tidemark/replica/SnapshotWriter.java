@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.BooleanSupplier;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Digest;
@@ -69,15 +68,12 @@ public final class SnapshotWriter {
     return new SnapshotWriter(state, Groups.ALL, null, writer, paced, allowance).start();
   }
 
-  /**
-   * As {@link #write}, for a snapshot that stays on its machine, or an image of memory. It fails
-   * once it is no longer wanted.
-   */
+  /** As {@link #write}, for a snapshot that stays on its machine, or an image of memory. */
   static CompletableFuture<Catalog.Transfer> checkpoint(
-      Env env, ExactState state, Groups held, boolean asImage, Chunks.Writer writer, double cores, BooleanSupplier wanted) {
+      Env env, ExactState state, Groups held, boolean asImage, Chunks.Writer writer, double cores, Allowance allowance) {
     ImageWriter image = asImage ? new ImageWriter(state.scan()) : null;
     return new SnapshotWriter(
-            state, held, image, writer, new Pacer(env, cores).paced(env), _ -> wanted.getAsBoolean())
+            state, held, image, writer, new Pacer(env, cores).paced(env), allowance)
         .start();
   }
 

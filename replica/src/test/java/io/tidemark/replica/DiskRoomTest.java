@@ -17,9 +17,9 @@ class DiskRoomTest {
   private final Simulation sim = new Simulation(1);
   private final Versions versions = new Versions(sim.host("origin"), sim.random());
 
-  @ParameterizedTest(name = "with {0} bytes free: {1}")
-  @CsvSource({"100000000, false", "600000, true", "30000, false"})
-  void aCheckpointGivesWayToTheNextOnlyOnADiskThatThisFills(long freeBytes, boolean givesWay) {
+  @ParameterizedTest(name = "with {0} bytes free, and then {1}: {2}")
+  @CsvSource({"100000000, 100000000, false", "600000, 600000, true", "30000, 30000, false", "100000000, 600000, false"})
+  void aCheckpointGivesWayToTheNextOnlyOnADiskThatThisFills(long freeBytes, long laterFreeBytes, boolean givesWay) {
     versions.publish(rows -> IntStream.range(0, 100).forEach(i -> rows.put("b" + i, BLOB)));
     versions.cutSnapshot();
     try (var host = new Host(sim, versions)) {
@@ -32,6 +32,8 @@ class DiskRoomTest {
       versions.save(Change.increment("seen", "n", 1));
       host.assertLevel();
       assertThat(host.checkpoints.checkpointSoon()).isTrue();
+      sim.runFor(ofSeconds(3));
+      host.disk().capacity(host.disk().usedBytes() + laterFreeBytes);
 
       assertThat(sim.tryUntil(() -> host.checkpoints.checkpointOf(2) == null, ofSeconds(20)))
           .isEqualTo(givesWay);

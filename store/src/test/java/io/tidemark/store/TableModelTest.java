@@ -127,6 +127,11 @@ class TableModelTest {
           stage.fill(random.nextInt(1, 20));
         }
         fill(stage);
+        Runnable copy = range[0] % 2 == 0 ? stage.nextTask() : null;
+        if (copy != null) {
+          copy.run();
+          stage.linkCopies();
+        }
       }
       if (pass != null) {
         assertThat(stage.loadedAs(target.digest(), Groups.ALL)).isTrue();

@@ -22,6 +22,19 @@ Single runs on real processes, with the host on a core of its own and Zipf keys.
 
 In the last two, stated staleness stayed under 250 ms, and every counter was right. The first three changes were not timed apart.
 
+## On a quiet machine
+
+The host had one core of an idle machine of 32, with 500,000 rows and 100,000 changes a second, in turn with 0.4.1. The stream took 0.58 to 0.66 of the core.
+**It switched 17.0, 14.9 and 14.7 s after the commit,** at most 0.28 s stale, with right counters. In two runs 0.4.1 had not switched when the run ended after 37 s, and its third was cut short.
+
+A million rows took 55 s on a busy machine. Its profile showed a checkpoint that had begun before the stage, and took 11% of the core out of the 45% that were spare. Such a one now stops. That gain was not timed apart.
+
+## Stolen time
+
+On [972 hosts](where-the-time-goes.md) the slowest machines lost 35 to 50% of their cores to their own hosts, and staged for two minutes with 30% idle. We blamed the one thread that places rows.
+But the budget falls to a quarter of a core once a task waits for half as long as it runs, which any theft over a third brings about. A quarter of a core for those 250 s is also about the work that was done.
+Waiting now leaves out the machine's stolen share. Only a unit test shows this, as the machines at hand lose under 1%. The cause is inferred, and the next large run must confirm it.
+
 ## What stands in the way
 
 A replayed change costs about 1.5 µs, against 6.5 for one that the table applies, by their shares of the profile. So a quarter of a core replays about as fast as the rest applies, and a host with just that to spare barely gains.

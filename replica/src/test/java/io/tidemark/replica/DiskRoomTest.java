@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.simkit.Simulation;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +38,7 @@ class DiskRoomTest {
 
       assertThat(sim.tryUntil(() -> host.checkpoints.checkpointOf(2) == null, ofSeconds(20)))
           .isEqualTo(givesWay);
-      host.pieceCost = ofMillis(0);
+      host.pieceCost = Duration.ZERO;
       sim.runUntil(() -> host.keepsLogAfter > first, ofSeconds(300));
       assertThat(host.checkpoints.checkpointOf(2).snapshot().position()).isGreaterThan(first);
       host.start();

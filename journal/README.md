@@ -119,7 +119,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Who gets the processor](scheduling.md) | One budget for a subscriber's background work, nice 10 for a server's, and short turns for the stream. The rests are gone |
 | [A rollback is a switch](rollback-switch.md) | The version before stays staged for an hour. Keeping only its replaced rows lost |
 | [Staging at any rate](staging-at-rate.md) | Workers do the work, the budget follows the host, and a replay keeps twice the log's pace |
-| [Starting a host](starting-a-host.md) | Checkpoints are images of memory, and the log is sorted by shard and replayed while the table loads. A crash's aim is met, and those of a planned reboot and a cold host only while the log is short |
+| [Starting a host](starting-a-host.md) | Checkpoints are images of memory, and the log is sorted by shard and replayed while the table loads. A crash's aim is met. That of a planned reboot is met only for small rows, and that of a cold host only while the log is short |
 | [Applying on several cores](parallel-apply.md) | Workers prepare rows for one writer, which never waits. Checkpoints go by measured cost |
 | [A subscriber's CPU](subscriber-cpu.md) | The cost is by the wake-up. A delta's edits are staged as changes, and checkpoints stay packed. The target of 3% of a core is missed |
 | [A growing subscriber](subscriber-growth.md) | No leak was found under churn. One report of 192 MB more is not explained |

@@ -1,7 +1,8 @@
 # Starting a host
 
-**A restart of 10 million rows on four cores takes 7.4 to 9.5 s at the worst time of day, where 0.4.1 took 13.2 to 14.2, and 4.6 to 5.5 s straight after a checkpoint.** The aim of 12 s after a crash is met.
-The aim of 5 s for a planned reboot is missed, and just reached only while the checkpoint is young. In a small run a cold host took 1.10 times the wire bound on a fresh snapshot, and 1.31 at the worst time, where 1.15 is the aim.
+**A restart of 10 million rows on four cores takes 7.0 to 9.4 s at the worst time of day, where 0.4.1 took 11.9 to 18.6, and 5.1 to 6.1 s straight after a checkpoint.** The aim of 12 s after a crash is met.
+The aims of 5 s for a planned reboot and half of Hollow's time are met for small rows, and missed for rows of 1 KB. A cold host took 1.14 times the wire bound in a rollout, but 1.2 to 2.0 at the worst time of day, where 1.15 is the aim.
+[The benchmarks](../docs/benchmarks.md#a-hosts-starts-in-050) have every figure. The sections below are in the order of the work.
 
 ## The problem
 
@@ -104,10 +105,66 @@ With 2 million rows, 20,000 changes a second and one core, a host that started i
 An eighth of 4 million rows on one core took 9.8 s on a fresh snapshot. It took 15.8 s straight after a burst of three times the log that is now allowed, before the origin had cut another. With 0.4.1 those were 7.6 and 20.
 Each is one run on a busy machine.
 
+## A restart against its floor
+
+These are core-seconds for a sidecar with 10 million rows, in the middle one of the benchmark's runs. The floors are the prototype's warm loops, or reckoned from a profile of 3 million rows.
+
+| | Fresh | Late | Floor |
+|---|---|---|---|
+| The JVM's start, and all else | 1.5 | 1.7 | 0.5 s on one core, with the others idle |
+| Reading 2.6 GB, and two checksums | 2.7 | 2.6 | 0.8: one copy out of the page cache, where we clear a buffer and copy three times |
+| First touches, copying rows and indexing them | 8.4 | 8.4 | 4.4, of which the kernel's clearing of pages is 0.4 |
+| Replaying 4.3 million changes | | 8.5 | None is known. It is 2 µs a change, with no hot spot |
+| The compilers | 4.8 | 5.7 | None, with compiled code in the cache |
+| The collector | 0.5 | 1.0 | |
+| **Seconds on four cores** | **5.8** | **8.5** | **2.0; 4.1 with the replay as it is** |
+
+The cores are 80% busy, so only less work helps. A third of it is the compilers and the slow code that runs until they are done. Each line below is a late restart of 3 million rows, six times in turn on a busy machine.
+
+| Tried | Seconds; core-seconds, at the median | |
+|---|---|---|
+| The start-up cache as it was, with classes alone | 3.92; 13.1 | |
+| **A cache for subscribers, trained on a load, an image and a replay (`Drill`)** | **3.23; 11.1** | Kept. It takes some seconds more to make, once |
+| That with four compiler threads | 3.40; 11.4 | No gain |
+| That with the JVM's usual thresholds | 3.43; 11.8 | No gain |
+| No optimising compiler, in another three runs | 4.7 against 5.5, without the training | It would slow every later read |
+
+Clearing an index by copies, and touching a huge page once where it was cleared twice, took 6% off the profile. They were not timed apart.
+
+**At 10 million rows the gain does not show.** Those restarts took 8.2 to 8.6 s, against 7.4 to 9.5 before on another day, when the host had the machine to itself.
+An embedded host, with no cache but a heap of 1 GB and the JVM's usual inlining, spent 12.5 core-seconds on the table where a sidecar spent 17. It also ran last, when more of the machine was idle, so the cause is open.
+The sidecar's flags were chosen for its processor at rest, and are the first thing to try.
+
+## Copying a snapshot on workers
+
+On a real machine of eight cores, a restart of 100 million rows from downloaded snapshots took 40 s, and kept only 4.5 cores busy. In a profile here the writer had a fifth of a load's work, which allows five cores, and only six chunks were under way.
+So a snapshot now goes as an image does: the writer allocates, and workers copy the rows and fill the indexes. A chunk that shares over a ninth of its rows goes the old way, as those need no copying. There are four more chunks under way than cores.
+COPYFIG
+
+## A small disk
+
+That host had 24 GB of disk for a snapshot of 9.9 GB. A checkpoint, the next one and a rewrite's download do not fit there, and a checkpoint that fails is tried again every ten seconds.
+
+| Option | Why, or why not |
+|---|---|
+| Write none until there is room | The log then fills the disk, and erased rows stay on it |
+| Delete the last before each write | A host would have no checkpoint for a fifth of the day |
+| **Give it up when the host's own writing has left an eighth of its size free** | Chosen. It needs no forecast, and the gap is seconds |
+
+On real processes, with a disk of 2.0 snapshots of 307 MB and 30,000 changes a second, it did that once in 110 s. No write failed, and the host restarted from its disk with right counters.
+A second reader found that the first version also gave way to another program that filled the disk, which would have lost the only checkpoint for nothing.
+
+## Slices
+
+An eighth of a table of 42 MB downloaded 5 MB, and of 4 GB as text 120 MB of about 1,000. Chunks already ended with each sixteenth of a table, so nothing was changed.
+
 ## What stands in the way
 
-- **A late restart is bound by the processor.** Replay takes about 2 µs of it for a change: a third to unpack, prove and sort the log, and most of the rest to edit rows. The compilers take another 4 s.
+- **A planned reboot is bound by the processor,** as above. A checkpoint at the stop would make each one fresh, but would keep the host away as long.
+- **At 1 Gbit/s a cold host is bound by it too.** It spent 70 to 84 core-seconds, so four cores need all of the wire's 20 s: 35 to 46 on rows and the log, 13 to 17 on moving chunks, and 12.5 on compiling. They were 63% busy, and the idle time was not traced.
+  Its origin had three cores for two hosts, 20,000 changes a second and the next snapshot.
+- **The target leaves little room at the worst time of day.** The log is up to 6% of the snapshot, packets' headers add 4.5%, and the JVM's start is a second. That is 1.16 for a download of 20 s, and 1.11 for one of 192.
 - **A small table's log is not held to a sixteenth,** as no snapshot is cut for under a million changes. Past that, the log still grows while the cut is made.
+- **Small rows make about 800 bytes of garbage each as they load.** An agent's heap of 192 MB then took 2.7 to 3.6 core-seconds to collect, against 0.4 in a heap of 1 GB.
 - **A disk that is not cached** adds its time: 2.6 s at 1 GB/s, mostly beside the computing. It was not measured.
-- **A snapshot's lists of names** are 40% of a cold host's processor time. One list for a snapshot would need a new format on the wire.
-- **100 million rows were not run.** Nor were Hollow and embedded hosts in these runs.
+- **A snapshot's lists of names** are a quarter of the work on its rows. One list for a snapshot would need a new format on the wire.

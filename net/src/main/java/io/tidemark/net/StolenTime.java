@@ -39,7 +39,10 @@ final class StolenTime {
       String all = lines.readLine();
       // User, nice, system, idle, waiting for disks, interrupts, soft interrupts, stolen.
       long[] ticks =
-          Arrays.stream(String.valueOf(all).split(" +")).skip(1).mapToLong(Long::parseLong).toArray();
+          Arrays.stream(String.valueOf(all).split(" +"))
+              .skip(1)
+              .mapToLong(Long::parseLong)
+              .toArray();
       if (ticks.length < 8) {
         return;
       }

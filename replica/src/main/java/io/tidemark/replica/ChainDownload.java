@@ -1,9 +1,9 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Manifest;
 import io.tidemark.store.ImageNames;
@@ -158,7 +158,8 @@ final class ChainDownload {
 
   /** About how much of it has come from other nodes. */
   long arrivedBytes() {
-    return (long) (progress() * (double) groups.shareOf(links.stream().mapToLong(Transfer::bytes).sum()));
+    return (long)
+        (progress() * (double) groups.shareOf(links.stream().mapToLong(Transfer::bytes).sum()));
   }
 
   /** As {@link Download#progress}. */

@@ -1,6 +1,5 @@
 package io.tidemark.replica;
 
-import java.util.function.LongSupplier;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.ChunkId;
@@ -30,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +96,8 @@ final class Checkpoints implements Keeper {
   private Set<ChunkId> strays = Set.of();
 
   private Fetch lastFetch =
-      new Fetch(() -> 0, () -> false, () -> false, CompletableFuture.completedFuture(null), List.of());
+      new Fetch(
+          () -> 0, () -> false, () -> false, CompletableFuture.completedFuture(null), List.of());
 
   /** A step's download, and the steps since the checkpoint before that one was noted. */
   private record Fetch(
@@ -258,7 +259,11 @@ final class Checkpoints implements Keeper {
   public void fetching(ChainDownload download) {
     lastFetch =
         new Fetch(
-            download::arrivedBytes, () -> download.isImage(0), download::isPartial, download.stored(), lastServed.steps());
+            download::arrivedBytes,
+            () -> download.isImage(0),
+            download::isPartial,
+            download.stored(),
+            lastServed.steps());
     unkept = download.ids();
     room.restart();
     retain();
@@ -434,7 +439,8 @@ final class Checkpoints implements Keeper {
         && parts.served().moving()
         && !parts.served().foreign()
         && !parts.state().readers().warned()) {
-      log.info("giving up the checkpoint before the next is whole, as the disk has no room for both");
+      log.info(
+          "giving up the checkpoint before the next is whole, as the disk has no room for both");
       checkpoint = new Checkpoint.None();
       activity = Activity.WRITING;
     }
@@ -459,8 +465,9 @@ final class Checkpoints implements Keeper {
             writer,
             schedule.cores(),
             bytes -> {
- writtenBytes = bytes;
- return activity != Activity.GIVING_WAY; });
+              writtenBytes = bytes;
+              return activity != Activity.GIVING_WAY;
+            });
     var _ =
         written.thenAcceptAsync(
             image -> parts.served().costs().stored(state.scan().rowBytes(), image.bytes()),

@@ -1,17 +1,17 @@
 package io.tidemark.replica;
 
-import java.util.function.Predicate;
-import java.util.List;
-import java.util.ArrayList;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.io.Turn;
 import io.tidemark.store.Prepared;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +68,10 @@ final class ChunkUnpacker {
     this.wake = wake;
     this.failed = failed;
     int most = Double.isInfinite(parts.settings().stagingCores()) ? AHEAD_AT_AN_ORIGIN : MOST_AHEAD;
-    mostAhead = parts.budget().unlimited() ? most : FEW_AHEAD + (int) Math.min(parts.settings().stagingCores(), FEW_AHEAD);
+    mostAhead =
+        parts.budget().unlimited()
+            ? most
+            : FEW_AHEAD + (int) Math.min(parts.settings().stagingCores(), FEW_AHEAD);
     turn = new Turn(parts.env(), Turn.Work.UNPACK_CHUNKS, wake);
   }
 

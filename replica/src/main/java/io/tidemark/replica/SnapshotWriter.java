@@ -70,7 +70,13 @@ public final class SnapshotWriter {
 
   /** As {@link #write}, for a snapshot that stays on its machine, or an image of memory. */
   static CompletableFuture<Catalog.Transfer> checkpoint(
-      Env env, ExactState state, Groups held, boolean asImage, Chunks.Writer writer, double cores, Allowance allowance) {
+      Env env,
+      ExactState state,
+      Groups held,
+      boolean asImage,
+      Chunks.Writer writer,
+      double cores,
+      Allowance allowance) {
     ImageWriter image = asImage ? new ImageWriter(state.scan()) : null;
     return new SnapshotWriter(
             state, held, image, writer, new Pacer(env, cores).paced(env), allowance)

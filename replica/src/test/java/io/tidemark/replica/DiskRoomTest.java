@@ -19,12 +19,19 @@ class DiskRoomTest {
   private final Versions versions = new Versions(sim.host("origin"), sim.random());
 
   @ParameterizedTest(name = "with {0} bytes free, and then {1}: {2}")
-  @CsvSource({"100000000, 100000000, false", "600000, 600000, true", "30000, 30000, false", "100000000, 600000, false"})
-  void aCheckpointGivesWayToTheNextOnlyOnADiskThatThisFills(long freeBytes, long laterFreeBytes, boolean givesWay) {
+  @CsvSource({
+    "100000000, 100000000, false",
+    "600000, 600000, true",
+    "30000, 30000, false",
+    "100000000, 600000, false"
+  })
+  void aCheckpointGivesWayToTheNextOnlyOnADiskThatThisFills(
+      long freeBytes, long laterFreeBytes, boolean givesWay) {
     versions.publish(rows -> IntStream.range(0, 100).forEach(i -> rows.put("b" + i, BLOB)));
     versions.cutSnapshot();
     try (var host = new Host(sim, versions)) {
-      host.settings = new ReplicaSettings(ofSeconds(5), ofSeconds(30), 1, 1 << 20, 1, 1, ofSeconds(1), 1000);
+      host.settings =
+          new ReplicaSettings(ofSeconds(5), ofSeconds(30), 1, 1 << 20, 1, 1, ofSeconds(1), 1000);
       host.start();
       sim.runFor(ofSeconds(30));
       long first = host.checkpoints.checkpointOf(2).snapshot().position();

@@ -1,11 +1,11 @@
 package io.tidemark.replica;
 
-import io.tidemark.simkit.SimDisk;
 import static java.time.Duration.ofSeconds;
 
 import io.tidemark.core.Groups;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
+import io.tidemark.simkit.SimDisk;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.SharedTables;
@@ -80,11 +80,12 @@ final class Host implements AutoCloseable {
             new Target.ByRollout("s"),
             new Errands(),
             parts ->
-                checkpoints = new Checkpoints(
-                    parts,
-                    host.disk(),
-                    after -> keepsLogAfter = after,
-                    () -> CompletableFuture.completedFuture(null)));
+                checkpoints =
+                    new Checkpoints(
+                        parts,
+                        host.disk(),
+                        after -> keepsLogAfter = after,
+                        () -> CompletableFuture.completedFuture(null)));
   }
 
   SimDisk disk() {

@@ -1,10 +1,10 @@
 package io.tidemark.store;
 
-import java.lang.foreign.MemorySegment;
 import static io.tidemark.store.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.core.Shards;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;

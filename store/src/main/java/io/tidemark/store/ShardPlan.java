@@ -1,9 +1,9 @@
 package io.tidemark.store;
 
-import io.tidemark.core.RowChunk;
 import io.tidemark.core.Decoder;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.MalformedException;
+import io.tidemark.core.RowChunk;
 import io.tidemark.core.RowLayout;
 import io.tidemark.store.PreparedChunk.Entry;
 import java.util.Arrays;
@@ -68,7 +68,9 @@ final class ShardPlan {
       findEqualRows(part.entries, rows, shards, dictionary);
     }
     rowLengths = new int[part.hashesDiffer ? part.entries.size() : 0];
-    for (int i = inBuckets.nextClearBit(0); i < rowLengths.length; i = inBuckets.nextClearBit(i + 1)) {
+    for (int i = inBuckets.nextClearBit(0);
+        i < rowLengths.length;
+        i = inBuckets.nextClearBit(i + 1)) {
       Entry entry = part.entries.get(i);
       boolean shared = i < equalSlots.length && equalSlots[i] != 0;
       if (entry.kind() == RowChunk.Kind.ROW && !shared && !entry.isPaged(rows)) {

@@ -235,7 +235,8 @@ public final class Stage {
 
   private void requireBetweenChunks() {
     requirePhase(Phase.LOADING);
-    require(filling == null && editing == null && reserving == null, "a chunk has rows left to place");
+    require(
+        filling == null && editing == null && reserving == null, "a chunk has rows left to place");
   }
 
   /**
@@ -261,8 +262,8 @@ public final class Stage {
   }
 
   /**
-   * Takes the shards that {@linkplain #nextTask tasks} have copied, and says how many
-   * chunks are still out. Sealing it finishes those. Throws as {@link #fill} does.
+   * Takes the shards that {@linkplain #nextTask tasks} have copied, and says how many chunks are
+   * still out. Sealing it finishes those. Throws as {@link #fill} does.
    */
   public int linkCopies() {
     if (!copies.isEmpty()) {
@@ -271,7 +272,9 @@ public final class Stage {
     return copies.size();
   }
 
-  /** Whether it still reads a chunk that it has been given, though {@link #fill} is done with it. */
+  /**
+   * Whether it still reads a chunk that it has been given, though {@link #fill} is done with it.
+   */
   public boolean isCopying(Prepared chunk) {
     return copies.stream().anyMatch(copy -> copy.isOf(chunk));
   }

@@ -1,11 +1,5 @@
 package io.tidemark.cli.rehearsal;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.ArrayDeque;
-import io.tidemark.core.Shards;
-import io.tidemark.core.RowChunk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Batch;
@@ -13,6 +7,8 @@ import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
 import io.tidemark.core.Encoder;
 import io.tidemark.core.PackedChunk;
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.core.UnpackedChunk;
 import io.tidemark.core.Write;
@@ -26,13 +22,17 @@ import io.tidemark.store.Scan;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a table through what a host does at its start: it loads a snapshot or an image, and replays
@@ -87,7 +87,8 @@ final class Drill {
     Table table = newTable();
     try (Scan scan = source.scan()) {
       var writer = new ImageWriter(scan);
-      var chunks = new ArrayDeque<>(Stream.generate(writer::next).takeWhile(Objects::nonNull).toList());
+      var chunks =
+          new ArrayDeque<>(Stream.generate(writer::next).takeWhile(Objects::nonNull).toList());
       table.adopt(ImageNames.open(writer.names().pack()));
       load(table, chunks::poll, ImageChunk::new, log);
     }

@@ -4,7 +4,9 @@ import io.tidemark.cli.LogLines;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Runs a sidecar as {@link Nodes} does, and a {@link Drill} each with large rows and small ones. */
+/**
+ * Runs a sidecar as {@link Nodes} does, and a {@link Drill} each with large rows and small ones.
+ */
 public final class Host {
   private Host() {}
 

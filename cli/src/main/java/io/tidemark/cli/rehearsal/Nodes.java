@@ -48,7 +48,8 @@ public final class Nodes {
     return options(dir, role, role, origins);
   }
 
-  private static NodeOptions options(Path dir, String role, String name, List<String> origins) throws IOException {
+  private static NodeOptions options(Path dir, String role, String name, List<String> origins)
+      throws IOException {
     return NodeOptions.loopback(dir.resolve(name), name, origins)
         .withCredentials(Credentials.load(dir.resolve("pki").resolve(role)));
   }

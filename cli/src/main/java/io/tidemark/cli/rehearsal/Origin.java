@@ -11,7 +11,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/** Runs an origin in this process, and {@link Nodes}, {@link Host} and {@link Commands} in others. */
+/**
+ * Runs an origin in this process, and {@link Nodes}, {@link Host} and {@link Commands} in others.
+ */
 public final class Origin {
   private Origin() {}
 
@@ -28,7 +30,13 @@ public final class Origin {
             // Linking ahead would load every role's classes into each node.
             launch(Nodes.class, "command", dir, url, output + "-nodes.new", "-XX:-AOTClassLinking"),
             // A short drill then makes as much code hot as a real load does.
-            launch(Host.class, "subscriber", dir, url, output + "-host.new", "-XX:CompileThresholdScaling=0.1"),
+            launch(
+                Host.class,
+                "subscriber",
+                dir,
+                url,
+                output + "-host.new",
+                "-XX:CompileThresholdScaling=0.1"),
             launch(Commands.class, "command", dir, url, output + "-commands.new"));
     for (Process other : others) {
       other.getInputStream().readAllBytes(); // It ends early, so all write their caches at once.

@@ -43,6 +43,10 @@ def came_through(case: Case) -> None:
     events, options = case.events, case.options
     if options.place_at and case.table != "temp" and not events["placed"]:
         case.broken("gets_placed", {}, "the table servers never took it over")
+    for e in events["standby"]:
+        case.counts["standby tables"] += 1
+        if e["differences"] != "[]":
+            case.broken("standby_matches", e)
     if case.table != "default":
         return
     if options.seconds >= LONG_RUN_SECONDS and "rollback" in options.builds:

@@ -24,6 +24,7 @@ from .node import CAPPED, FIRST_PORT, mount_tmpfs
 from .java_writer import write_in_java
 from .pipeline import Pipeline, export_placed
 from .run import Run, Stage, until
+from .standby import Standby
 from .tail import Tail
 from .watchers import watch
 
@@ -202,7 +203,7 @@ def _require_recovery(fleet: Fleet, final: bool) -> None:
         run.note("level")
 
 
-def _finish(fleet: Fleet) -> None:
+def _finish(fleet: Fleet, standby: Standby | None) -> None:
     run = fleet.run
     run.enter(Stage.LAST_BUILDS)
     if not until(lambda: int(run.pipelines_done.value) == len(run.built) * run.options.rivals, 150):
@@ -212,6 +213,8 @@ def _finish(fleet: Fleet) -> None:
     time.sleep(2)
     _require_recovery(fleet, final=True)
     fleet.all_ready("server")
+    if standby:
+        standby.compare()
     run.add("end")
     for node in fleet.sidecars:
         for table in run.tables:
@@ -236,6 +239,9 @@ def play(run: Run) -> None:
         attached = _start(fleet)
         finish, turn, run.up.value = now() + options.seconds, 0, 1
         run.note("up")
+        standby = Standby(fleet) if options.standby else None
+        if standby:
+            run.thread(standby.go)
         for table in run.lasting if options.place_at else []:
             run.thread(fleet.place, table)
         while now() < finish:
@@ -247,7 +253,7 @@ def play(run: Run) -> None:
                 finish = max(finish, now() + TURN_SECONDS + 20)
             if now() < finish:
                 _require_recovery(fleet, final=False)
-        _finish(fleet)
+        _finish(fleet, standby)
         for worker in workers:
             worker.join(8)
             if worker.exitcode:

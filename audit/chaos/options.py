@@ -29,6 +29,7 @@ class Options:
     origins: int = 3
     servers: int = 0  # Table servers. With three or more, all tables but `default` are placed.
     place_at: float = 0  # If not 0, the origins hold every table until this second. Then all are placed, `default` too.
+    standby: int = 0  # Whether a second cluster follows the tables.
     retention: str = "48h"
     wave: str = "500ms"
     cap: int = 0  # The memory cap of two hosts, in MiB.

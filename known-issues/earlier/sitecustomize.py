@@ -38,6 +38,8 @@ def upgraded(words: list[str]) -> list[str]:
         return [*words, "--give-up"]
     if words[1] == "restore" and "--from" in words and not {"--erasures", "--only-erasures"} & set(words):
         return [*words, "--erasures", words[words.index("--from") + 1]]
+    if words[1:3] == ["credentials", "--out"] and len(words) == 4:
+        return [*words, "--shared"]
     return words
 
 

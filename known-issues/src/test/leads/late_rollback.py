@@ -11,7 +11,10 @@ ROWS, PLACE = 5000, "--place" in sys.argv
 def scenario():
     c = Cluster("o", 3).wait()
     servers = [c.node(f"t{i}", "table-server") for i in range(3 * PLACE)]
-    rows = {f"u{i}": {"a": noise(i, 100), "n": "100"} for i in range(ROWS)} | {"text": {"n": "abc"}, "half": {"n": "0.5"}}
+    rows = {f"u{i}": {"a": noise(i, 100), "n": "100"} for i in range(ROWS)} | {
+        "text": {"n": "abc"},
+        "half": {"n": "0.5"},
+    }
     c.publish(rows, at=0)
     c.publish({key: {"a": noise(key, 100), "n": "0"} for key in rows}, "--force")
     hosts = [c.node("whole", "subscriber").wait(), c.node("half", "subscriber", "--table", "default:0/2").wait()]
@@ -25,10 +28,18 @@ def scenario():
     def oddities(first):
         erased, lifted, rewritten = (f"u{first + i}" for i in range(3))
         c.write(*({"op": "erase", "key": key} for key in (erased, lifted, rewritten)), {"op": "unerase", "key": lifted})
-        c.write(put(rewritten, {"new": "1"}), inc("text", 3), inc("half"), inc("brief", ttl="1s"), inc("window", ttl="1h"))
+        c.write(
+            put(rewritten, {"new": "1"}), inc("text", 3), inc("half"), inc("brief", ttl="1s"), inc("window", ttl="1h")
+        )
         del rows[erased], rows[lifted]
         rows[rewritten] = {"new": "1"}
 
+    def restart():
+        for origin in c.origins:
+            origin.kill()
+            origin.start().wait()
+
+    restart()  # While the origins have that version in memory, they roll nothing.
     oddities(0)
     count(22)
     must("the roll", lambda: any("rolled to position" in origin.p.said() for origin in c.origins), 150, 1)
@@ -36,9 +47,7 @@ def scenario():
     oddities(3)
     count(1)
     rows.update(text={"n": "abc+6"}, half={"n": "2.5"}, window={"n": "2"})
-    for origin in c.origins:
-        origin.kill()
-        origin.start().wait()
+    restart()
     if servers:
         c.cli("table", "place", "default")
     c.cli("rollback", "--wait")
@@ -46,12 +55,19 @@ def scenario():
     def wrong(host):
         got = {row["key"]: row["tags"] for row in map(json.loads, host.call("/v1/dump")[1].splitlines()[1:])}
         keys = got.keys() if host.name == "half" else got.keys() | rows.keys()
-        return [(host.name, key, got.get(key), rows.get(key)) for key in keys if got.get(key) != rows.get(key)][:3] if got else [host.name]
+        return (
+            [(host.name, key, got.get(key), rows.get(key)) for key in keys if got.get(key) != rows.get(key)][:3]
+            if got
+            else [host.name]
+        )
 
     hosts.append(c.node("late", "subscriber").wait())
     time.sleep(2)
     until(lambda: not any(map(wrong, hosts)), 20)
-    return not any(map(wrong, hosts)), f"expected the first table with every change, got these differences: {[*map(wrong, hosts)]}"
+    return (
+        not any(map(wrong, hosts)),
+        f"expected the first table with every change, got these differences: {[*map(wrong, hosts)]}",
+    )
 
 
 run(scenario)

@@ -15,7 +15,8 @@ import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
-import java.net.URI;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,25 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A real one-member cluster in this process, and the commands that talk to it. */
 public final class OneOrigin implements AutoCloseable {
+  /**
+   * A port that is bound but not listened on. A server can take it, and while none has, the system
+   * gives it to nobody else. It is freed with this object.
+   */
+  private record KeptPort(Socket socket) {
+    static KeptPort any() throws IOException {
+      var socket = new Socket();
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress("127.0.0.1", 0));
+      return new KeptPort(socket);
+    }
+
+    Address address() {
+      return Address.parse("127.0.0.1:" + socket.getLocalPort());
+    }
+  }
+
+  private final KeptPort listenPort;
+  private final KeptPort httpPort;
   private final OriginNode node;
   private final Origins http;
 
@@ -36,23 +56,22 @@ public final class OneOrigin implements AutoCloseable {
   }
 
   public OneOrigin(Path dir, Duration logRetention) throws IOException {
-    this(NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()), logRetention);
+    this(dir, retaining(logRetention), KeptPort.any(), KeptPort.any());
   }
 
   /** Starts another at the addresses that this one had until it was closed. */
   public OneOrigin replacedBy(Path dir) throws IOException {
-    return new OneOrigin(sameAddresses(dir), Duration.ofHours(1));
+    return new OneOrigin(dir, retaining(Duration.ofHours(1)), listenPort, httpPort);
   }
 
   NodeOptions sameAddresses(Path dir) {
-    Node former = node.node();
     return new NodeOptions(
         dir.resolve("origin"),
-        former.name(),
-        former.region(),
-        former.zone(),
-        Address.parse(former.address()),
-        Address.parse(URI.create(url()).getAuthority()),
+        "origin",
+        Node.DEFAULT_REGION,
+        "z1",
+        listenPort.address(),
+        httpPort.address(),
         null,
         List.of(),
         null,
@@ -63,7 +82,7 @@ public final class OneOrigin implements AutoCloseable {
   static OneOrigin awaitingRestore(Path dir) throws IOException {
     var usual = OriginOptions.of(Map.of());
     return new OneOrigin(
-        NodeOptions.loopback(dir.resolve("origin"), "origin", List.of()),
+        dir,
         new OriginOptions(
             usual.peers(),
             usual.startWithout(),
@@ -76,15 +95,20 @@ public final class OneOrigin implements AutoCloseable {
             /* awaitRestore= */ true,
             usual.preferredLeader(),
             Duration.ZERO,
-            usual.maxUnreadyPercent()));
+            usual.maxUnreadyPercent()),
+        KeptPort.any(),
+        KeptPort.any());
   }
 
-  private OneOrigin(NodeOptions options, Duration logRetention) throws IOException {
-    this(options, OriginOptions.of(Map.of()).withTimes(logRetention, Duration.ZERO));
+  private static OriginOptions retaining(Duration log) {
+    return OriginOptions.of(Map.of()).withTimes(log, Duration.ZERO);
   }
 
-  private OneOrigin(NodeOptions options, OriginOptions origin) throws IOException {
-    node = OriginNode.start(options, origin);
+  private OneOrigin(Path dir, OriginOptions origin, KeptPort listenPort, KeptPort httpPort)
+      throws IOException {
+    this.listenPort = listenPort;
+    this.httpPort = httpPort;
+    node = OriginNode.start(sameAddresses(dir), origin);
     http = new Origins(List.of(url()), null);
     http.call(Call.get("/readyz").retryFor(Duration.ofMinutes(1)));
   }

@@ -307,7 +307,7 @@ final class PastModel {
     return versions.stream().filter(one -> one.time <= time).toList().getLast();
   }
 
-  private TreeSet<String> allNames() {
+  private Set<String> allNames() {
     var names = new TreeSet<String>();
     for (Entry entry : entries(versions.getLast(), _ -> true)) {
       if (entry instanceof Change change) {

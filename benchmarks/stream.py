@@ -93,7 +93,7 @@ def tell(story: str, more: list[str], with_hops: bool, work: Path, memory: Path)
     for flag in {word.split("=")[0] for word in more if word.startswith("--")} & set(words) - {"--tls", "--full-jvms"}:
         del words[words.index(flag) : words.index(flag) + 2]
     if story == "valkey":
-        words += [f"--work={memory}/nodes", f"--start={int(time.time()) + 8}"]
+        words += [f"--work={memory}/nodes", f"--start={int(time.time()) + 10}"]
     else:
         words += [f"--work={work}", f"--fleet-work={memory}"]
     environment = {**os.environ, "_JAVA_OPTIONS": stamping(work, memory)} if with_hops else None

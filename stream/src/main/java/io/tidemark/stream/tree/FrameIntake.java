@@ -49,6 +49,7 @@ final class FrameIntake {
    */
   boolean take(Parent parent, Down.Frame frame, boolean primary) {
     Window window = live.window();
+    // First of all: those up to this very head have not been checked.
     List<Batch> fresh = Batches.after(frame.batches(), window.head());
     if (isForeign(parent, frame, fresh)) {
       lineage.onForeign(parent);

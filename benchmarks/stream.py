@@ -27,11 +27,11 @@ from processor import Meter
 SOURCES = Path(__file__).resolve().with_suffix("")
 JDK = Path(os.environ["JAVA_HOME"]) / "bin"
 REFRESH = "publish+kill-relay+freeze-relay"
-QUIET = "quiet:20:1s,quiet:20:8s,quiet:20:1s"
-LEADERS = "freeze-leader+wait:1s,heal+wait:3s,kill-leader+wait:2s"
+QUIET = "quiet:20:1s,quiet:20:7s"
+LEADERS = "freeze-leader+wait:1s,heal+wait:2s,kill-leader+wait:1s"
 FLEET = "fleet --tls --full-jvms --script build,publish,"
 STORIES = {
-    "fleet": f"{FLEET}warm-up:10s,steady:5s,{QUIET},build:10+wait:1s,{REFRESH}+wait:3s,heal+wait:3s,{LEADERS}"
+    "fleet": f"{FLEET}warm-up:10s,steady:5s,{QUIET},quiet:20:1s,build:10+wait:1s,{REFRESH}+wait:2s,heal+wait:2s,{LEADERS}"
     " --subscribers 16 --rows 30000 --zones 3",
     "flood": f"{FLEET}burst:100000:8s,burst:200000:20s --subscribers 4",
     "valkey": f"peers valkey --script warm-up:4s,steady:5s,build:10+wait:2s,{REFRESH}+wait:4s"

@@ -177,14 +177,13 @@ sealed interface Down {
     return FieldReader.of(frame).oneOf((kind, in) -> read(kind, in, batches));
   }
 
-  private static @Nullable Down read(
-      int kind, FieldReader in, Function<Decoder, List<Batch>> batches) {
+  private static @Nullable Down read(int kind, FieldReader in, Function<Decoder, List<Batch>> run) {
     return switch (kind) {
       case 1 -> new Refusal(in.string(1), in.upTo(2, 60_000));
       case 2 -> new Pong(in.fixed(1), in.fixed(2));
       case 3 -> new NewCatalog(Catalog.fromBytesOrTree(in.bytes(1)));
       case 4 -> new Jump(in.uint(1), in.fixed(2));
-      case 5 -> Frame.read(batches, in);
+      case 5 -> Frame.read(run, in);
       case 6 -> new Part(in.bool(1), in.bytes(2));
       case 7 -> new NewCodebook(in.value(1, Codebook::decode));
       case 8 -> new Fragmented(Fragment.read(in));

@@ -101,7 +101,7 @@ final class TestServers implements RemoteBuilders, ServerRows, ServerRows.PartLo
   }
 
   @Override
-  public InputStream call(Node server, byte[] message) throws IOException {
+  public InputStream call(Node server, byte[] message, boolean streams) throws IOException {
     if (down.contains(server.name())) {
       throw new IOException("connection refused");
     }

@@ -13,6 +13,7 @@ import io.tidemark.net.tls.Grant;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,6 +185,25 @@ public final class Origins implements AutoCloseable {
   /** As {@link #open}, but to this node alone. */
   public Reply openAt(URI server, Call call) {
     return retry(call, server, reply -> reply);
+  }
+
+  /**
+   * Makes a call that must not act twice. It is made again only while the node is too busy to take
+   * it in.
+   */
+  public static <T> T onceTaken(Duration patience, Supplier<T> call) {
+    for (long start = System.nanoTime();
+        ;
+        LockSupport.parkNanos(LONGEST_PAUSE_MILLIS * 1_000_000)) {
+      try {
+        return call.get();
+      } catch (UnavailableException e) {
+        if (!(e.getCause() instanceof RefusedException refusal && refusal.status() == 429)
+            || System.nanoTime() - start > patience.toNanos()) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Starts later calls at this node, such as a leader that an answer named. */

@@ -28,6 +28,8 @@ public interface RemoteBuilders {
 
   /**
    * Has the server's {@link BuildService} serve a message, once. A read fails if that falls silent.
+   *
+   * @param streams whether the answer may be long, or be long in coming
    */
-  InputStream call(Node server, byte[] message) throws IOException;
+  InputStream call(Node server, byte[] message, boolean streams) throws IOException;
 }

@@ -29,7 +29,8 @@ record RemoteShare(RemoteBuilders servers, Builder builder, String name) {
     String where = "the table server " + node().name();
     try (var lines =
         new BufferedReader(
-            new InputStreamReader(servers.call(node(), Wire.write(message)), UTF_8))) {
+            new InputStreamReader(
+                servers.call(node(), Wire.write(message), message instanceof Wire.Run), UTF_8))) {
       for (String line; (line = lines.readLine()) != null; ) {
         Wire.Event<R> event = Wire.read(line, message);
         if (event.failure() != null) {

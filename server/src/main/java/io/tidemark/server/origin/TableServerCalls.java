@@ -59,16 +59,16 @@ final class TableServerCalls implements RemoteBuilders, AutoCloseable {
   }
 
   @Override
-  public InputStream call(Node server, byte[] message) throws IOException {
+  public InputStream call(Node server, byte[] message, boolean streams) throws IOException {
     try {
+      Call call =
+          Call.post(BuildRoutes.PATH)
+              .query("streams", streams)
+              .json(message)
+              .patience(PATIENCE)
+              .retryFor(Duration.ZERO);
       Reply reply =
-          client(server)
-              .openAt(
-                  URI.create(server.http()),
-                  Call.post(BuildRoutes.PATH)
-                      .json(message)
-                      .patience(PATIENCE)
-                      .retryFor(Duration.ZERO));
+          Origins.onceTaken(PATIENCE, () -> client(server).openAt(URI.create(server.http()), call));
       return new FilterInputStream(reply.body()) {
         @Override
         public void close() {

@@ -47,7 +47,9 @@ final class Receivers implements AutoCloseable {
     /** Never sent twice: rows that arrived twice would be taken for duplicate keys. */
     byte[] send(Call call) {
       try {
-        return client.callAt(url, part.on(call).patience(PATIENCE).retryFor(Duration.ZERO));
+        return Origins.onceTaken(
+            PATIENCE,
+            () -> client.callAt(url, part.on(call).patience(PATIENCE).retryFor(Duration.ZERO)));
       } catch (RefusedException e) {
         // A table server that has just restarted knows no table yet.
         throw e.status() == 404 && ownsClient

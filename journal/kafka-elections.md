@@ -67,6 +67,8 @@ A month-old topic with a clean election and this morning's backfill with an uncl
 | A consumer group's committed epoch | Nothing says which group was the job's |
 | Whether the table has the effects of the first records after the election | It needs a read of the topic from there, fails for counters and for jobs that correct, and passes by chance when a tag is set to what it was |
 
+The origins note such a stamp only under `release-5`, so one from before the upgrade was at first never checked. The connector now also asks about a source that a build started and no connector has touched. That held with a stamp on a real 0.4.1.
+
 The price is one question on most real topics, if the first stamp has no `leader_epochs` and comes before the connector.
 
 `KafkaNightsTest` shows both sides on three real brokers.

@@ -22,6 +22,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import network
 from refresh import FORK, ORIGINS, Fleet, call, retry
@@ -66,7 +67,7 @@ class Steps:
         self.fleet.start("table-server", server)
         retry(self.fleet.url(server) + "/healthz")
 
-    def listed(self) -> list[dict[str, object]]:
+    def listed(self) -> list[dict[str, Any]]:
         return list(json.loads(retry(self.fleet.url(ORIGINS[0]) + "/v1/table-servers"))["servers"])
 
     def settle(self) -> None:

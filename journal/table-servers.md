@@ -53,7 +53,7 @@ It decides nothing. The origins ask it questions, and put the answers together. 
 5. **A snapshot is one state.** All its parts are at one position, and each part's digest there was given by a majority of its servers before its chunks were written.
 6. **A manifest is committed only once its chunks are durable on a majority of each part's servers,** and it is itself durable on a majority of origins. The hold that carries it is taken before they are counted.
 7. **A part changes one server at a time, and only to one that has everything.** The command that swaps names the manifests that the newcomer has stored, and is refused unless those cover all that is retained, holds included. So a count under 6 cannot be undone by a swap.
-8. **A server deletes nothing on an old word.** It deletes only what its control state does not retain and is older than that state's live snapshot or its retained log. No later state names that, and an earlier one lets less go.
+8. **A server deletes nothing on an old word.** It deletes only what its control state does not retain and is older than that state's live snapshot or its retained log. No later state names that, and an earlier one lets less go. It also deletes a build that it saw on its way and then let go uncommitted, within one history.
 9. **A check sees the head.** A row must be of the leader's live version. At position p it counts only if the leader still has every write after p, and has noted where every write up to p was saved. Otherwise it asks again.
 10. **Silence costs time alone.** With no answer from a part, only writes with an `increment` or `set_tags` in that part are refused, as `table_behind`. With no majority in some part, no digest is agreed and no snapshot is cut, hosts go on following the log, and `check` says so.
 11. **A read at an origin is one state, at or past the head when it was asked.**
@@ -81,7 +81,7 @@ a bit that flips while chunks are written (a scan hashes what it reads); a serve
 
 - If all origins go back to old disks, the snapshot that they name may be one that the servers have deleted. The servers then keep what they have, and the table must be restored from a host's backup.
 - A row's check trusts one server, as it trusts the leader's one table today.
-- The servers' disks are not in a build's forecast of room.
+
 
 ## What was tried
 
@@ -95,7 +95,7 @@ a bit that flips while chunks are written (a scan hashes what it reads); a serve
 
 A first run of the second trial proved nothing: `write` reads all its input before it sends any, unless it has `--follow`.
 
-A server's profile showed a third of its time in indexing each batch again for each part. The parts now share the index (`RecentIndexes`), which takes 4%.
+A server's profile showed a third of its time in indexing each batch again for each part. Sharing the index cut that to 4%, and [excerpts](#each-part-takes-its-own-excerpts) have since replaced that.
 
 `benchmarks/table-servers.sh` on one machine of 32 cores, with six servers and 20,000 changes a second. Times to the answer are in ms, as the range of three runs:
 
@@ -110,16 +110,69 @@ Whether a cluster with no placed table pays for the boundary is not settled. Its
 On a quieter one it was 9.4 to 11.2 before, and 11.0 to 11.7 with table servers and other changes since.
 
 On four shared cores, a first publish of 600,000 rows took as long for a placed table as for another, and two later ones 1.3 times as long. With those cores saturated, copying 82 MB to the servers took 30 to 70 s, for a reason that was not traced.
-Nothing has been run on separate machines, or with a table of more than about 100 MB.
+
+
+## Each part takes its own excerpts
+
+A server took the whole stream, and each of its parts unpacked all of it. Now each part has a `Follower` of its four groups, with a folder of its own.
+
+| Option | Why, or why not |
+|---|---|
+| One feed for all of a server's groups | Fewer links. But each move would change its selection, and so break the stream and drop the log of parts that stay. Each part would still unpack the others' changes |
+| One feed for each part | Chosen. A part is then a sliced host, and `RecentIndexes` went. The origins send three copies of the log in all, where they sent one to each server. It costs them 48 children for each table, and makes the simulator's stories slower |
+
+The bytes follow from the design, and the gain in time was not measured by itself.
+A server with no part has no stream, so it asks the directory for the origins, and keeps their addresses on disk. It had missed replaced origins because its directory never heard of the catalogs that it held.
+
+## Who keeps chunks
+
+| Node | Before | Now |
+|---|---|---|
+| A server | It also fetched the whole of a build that was coming, by a slip | Its parts |
+| A relay | All, and two relays of each zone fetched for the rest | The slices of its hosts. Hosts pick relays by a hash of their own names, so every relay would soon have had every slice. For chunks they now pick among their slice's share of the zone's relays. Anything else is fetched when a child asks for it |
+| An origin | What it wrote, and all that an export read | Manifests. What it reads passes through memory, and what it had is deleted once all three servers of every part have it |
+
+A relay as a pure cache would have been simpler. It lost because a relay's copy is what saves a part whose three disks are lost.
+
+The first export through memory took 154 s for 400,000 rows, against 3 s from the origin's own disk. Unit tests passed; the audit's `calm` showed it, as its last step took 140 s.
+Each chunk was a download of its own, which dialled the other origins first and waited 2 s for them. A reader now keeps its links to the servers and asks no origin. It then took 11 to 23 s against 7, on four cores that a compiler shared.
+
+An export also relied on its open download to keep the chunks, which works only on the node that has them. It hung once its cut had expired. Its hold now names the manifests.
+
+## Placing a table that is in use
+
+The table's control state gets a phase. While it is `COPYING`, servers load and report as usual, and the origins answer. The catalog lists no server, so servers fetch from the origins and nobody else notices.
+The hand-over is invariant 7 again: the command names what all servers have stored, and is refused unless that is all that is retained. It is also refused during a build, which reads the origin's own rows.
+The origin keeps its rows 5 s longer, for writes that had come and asked no server.
+
+Closing the table and opening it again as a placed one would have needed no `MovableRows`. It lost because writes would have stopped meanwhile.
+Two first guesses were wrong. Any hold for replication blocked the hand-over, but a snapshot that is kept for a rollback has one for good. And exports blocked it, which a standby could have done without end.
+
+`default` can be placed too. That let the audit's older scenarios, which know no other table, run on servers. They found at once that its builds reached no route.
+
+## What grows with size
+
+Reckoned for 400 GB of the rig's rows, which take about 135 GB of memory. Their snapshots took 28% of their size, so about 112 GB.
+
+| What | At that size | Done |
+|---|---|---|
+| Shares | A table has 48 copies of parts. With 24 to 47 servers some hold an eighth: 17 GB of memory and 14 GB of disk, before any second version. With 48, half of that | The manual names the counts that divide evenly |
+| A lost server | In a run on many machines, the only other server of its region took all its parts, and went from 8 to 19 GB | A server joins only what it has room for, and the leader offers the rest elsewhere. The server decides, as ten tables' placements would all count on the same free memory. A cap on the number of parts needed no sizes, but would have given up separate zones where there was room |
+| "Lost" chunks | A manifest counted as lost if no server had all of a part after 30 s. Copying or reading back gigabytes takes longer, so builds would have failed and `check` cried wolf | It is lost only if each server's download has stood still for 30 s |
+| Moves during a build | A part could leave the server that was building it | They wait for the build |
+| A restore | It created the table on the origins | It places the table first, if the backup's was placed |
+| Manifests | At most 4,096 chunks, or 300 KB. A chunk has 24 MB of rows | Nothing |
+| Reports and votes | 48 parts, ten times a second. With 50 retained manifests, 0.8 MB/s at each origin for a busy table | Nothing |
+| Sweeps and pins | By the shard and by the part | Nothing |
+
+RESULTS
 
 ## What is left, in order of worth
 
-1. **Builds on the servers.** One origin still does a whole build, on rows that it fetches, so a placed table needs no origin's memory but builds no faster.
-   The unit of work is already the partition, and its results add up: totals, differences, lists of chunks and findings.
-   The origin would keep the checks, the seam, its one audit and the commit, and route each upload's segments to their parts unopened.
-   That also brings back downloads during a build, and `publish --part`.
-2. **A server takes the whole stream,** and a restart unpacks the log once for each part. It should ask for its groups, as a sliced host does.
-3. **Relays keep every group,** though their children may hold few.
-4. **`table place`** for an existing table. Today that takes a backup and a restore, or a `follow`.
-5. **Operations:** a server's list of tables must follow replaced origins, as a relay's does ([known issue](../docs/known-issues.md)). Then units for systemd and Kubernetes, metrics at the origins and a dashboard, a list of servers before the first placed table, and placement by capacity.
-6. **Large answers for a build share a link with the checks,** and each report repeats the stored manifests. Neither has been measured on a large table.
+1. **A table's growth and its builds are not held to a server's memory.** Only joins are. The first placement of a table that is moved does not know its size either.
+2. **Sixteen parts** make 30 servers no better than 24 for one table.
+3. **A relay's full disk** sends its hosts to the servers, and it drops nothing to make room. With two relays in a zone, each keeps all that the zone's hosts hold.
+4. **A snapshot is cut with no look at the servers' disks,** and one whose writer leaves its part meanwhile is cut again.
+5. **A server that gives up a part keeps its chunks** until the next snapshot.
+6. **An export or a backup goes through one origin.** A subscriber's backup does not say that its table was placed.
+7. **There is no way back** from table servers but a restore.

@@ -165,7 +165,9 @@ Reckoned for 400 GB of the rig's rows, which take about 135 GB of memory. Their 
 | Reports and votes | 48 parts, ten times a second. With 50 retained manifests, 0.8 MB/s at each origin for a busy table | Nothing |
 | Sweeps and pins | By the shard and by the part | Nothing |
 
-RESULTS
+## Under faults
+
+`benchmarks/server_faults.py` times writes while servers fail, and `python3 -m audit --placed` checks the promises.
 
 ## What is left, in order of worth
 

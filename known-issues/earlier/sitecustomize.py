@@ -12,27 +12,31 @@ from typing import Any
 
 _request, _getresponse = http.client.HTTPConnection.request, http.client.HTTPConnection.getresponse
 _popen: Any = subprocess.Popen.__init__
+_under_way: dict[str, str] = {}
 
 
 def request(self: Any, method: str, url: str, *rest: Any, **named: Any) -> None:
-    if method == "POST" and url.startswith(("/v1/origins/add", "/v1/adopt")):
+    if method == "POST" and url.startswith(("/v1/origins/add", "/v1/origins/remove", "/v1/adopt")):
         url += "?&"["?" in url] + ("force=true" if "origins" in url else "give_up=true")
     self.last_request = method, url, rest, named
-    _request(self, method, url, *rest, **named)
+    _request(self, method, _under_way.get(url, url), *rest, **named)
 
 
 def getresponse(self: Any) -> http.client.HTTPResponse:
-    """An order that needs a ticket is sent again with the one that it is offered."""
+    """An order that needs a ticket is sent to the URL that it is offered, for as long as it gets 202."""
     response = _getresponse(self)
-    if response.status != 428:
-        return response
-    method, url, rest, named = self.last_request
-    _request(self, method, f"{url}{'?&'['?' in url]}ticket={json.load(response)['ticket']}", *rest, **named)
-    return _getresponse(self)
+    method, url, rest, named = getattr(self, "last_request", ("", "", (), {}))
+    if response.status == 428:
+        _under_way[url] = "/" + json.load(response)["url"].split("/", 3)[3]
+        _request(self, method, _under_way[url], *rest, **named)
+        response = _getresponse(self)
+    if response.status != 202:
+        _under_way.pop(url, None)
+    return response
 
 
 def upgraded(words: list[str]) -> list[str]:
-    if words[1:3] == ["origins", "add"] and "--force" not in words:
+    if words[1:3] in (["origins", "add"], ["origins", "remove"]) and "--force" not in words:
         return [*words, "--force"]
     if words[1] == "adopt" and "--give-up" not in words:
         return [*words, "--give-up"]

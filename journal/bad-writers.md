@@ -19,6 +19,14 @@ A block, a freeze and a limit of size are one record, `Restriction`, in a table'
 Spelling out a packed row costs more than all else that a build does with it. So each partition tallies 24 KB of the rows that differ, or one in 256 if that is more, chosen by their keys' hashes.
 A small build is counted exactly. The three kinds of ruin need over half of the rows, which a sample of at least 2,048 shows well. Tallies add up, so table servers send theirs with their other counts.
 
+On tables of 1 GB, the tally's threads took this much of the origin's processor time for a publish, in one run on four shared cores. The target is under 5%.
+
+| Build | Tally | Origin | Share |
+|---|---|---|---|
+| The first | 0.34 s | 19.6 s | 1.8% |
+| A rewrite, and another | 0.37 s, 0.40 s | 16.3 s, 14.7 s | 2.3%, 2.7% |
+| 5% changed, from whole files | 0.11 s | 12.1 s | 0.9% |
+
 Counting each name fails for segments: there are too many, and a job that renames them nightly removes every one. Names are grouped by prefix, and a loss counts only if the row gains nothing in its place.
 
 ## The past
@@ -49,4 +57,4 @@ Most were found by `PastPropertyTest`, whose model was written from the rules an
 - A job whose cut is from before a bad writer's changes publishes over the reverted rows, which keep their reverted values until the next build. `publish` only says so.
 - A revert that leaves rows to a build exits with 0.
 - The past does not give way when table servers' disks fill, and a placed table can pass its limit by a second's writes.
-- Not run on real processes: the new routes' roles under TLS, the dashboard's history in a browser, and a revert of a feed from a real broker.
+- No committed test covers the new routes' roles under TLS, the dashboard's history in a browser, or a revert of a feed from a real broker. Each was run once on real processes, and was right.

@@ -37,6 +37,9 @@ Snapshots are cut often and dropped soon, so the log alone could not give yester
 A revert is a build of changed rows, and not a batch of writes. It is then atomic, has canaries and a rollback, and rolls forward over writes that come while it is made.
 It replays only the writer's keys, three ways at once: as it was, without the writer, and without the writer where a later build is overridden too. Where the last two differ, the tag is named.
 
+Reading every batch cost a key's history 325 ns a change, which would be 56 processor seconds for a day. With the log's index of keys, 43 million changes take 1.4 in all: see [the benchmarks](../docs/benchmarks.md#history-and-revert-in-050).
+A revert of over 65,536 changes cannot use that index, and reads all the log since the snapshot. Its 68 to 107 processor seconds there have not been profiled.
+
 ## Wrong guesses
 
 Most were found by `PastPropertyTest`, whose model was written from the rules and shares no code with the product.
@@ -54,6 +57,7 @@ Most were found by `PastPropertyTest`, whose model was written from the rules an
 
 ## Open
 
+- `benchmarks/undo.py` has not been run at its defaults, which are the targets' sizes: 10 GB and a day of log.
 - A job whose cut is from before a bad writer's changes publishes over the reverted rows, which keep their reverted values until the next build. `publish` only says so.
 - A revert that leaves rows to a build exits with 0.
 - The past does not give way when table servers' disks fill, and a placed table can pass its limit by a second's writes.

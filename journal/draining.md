@@ -72,6 +72,8 @@ Strikes were counted by the leader's decisions. Five hosts that a deploy replace
 
 ## Left
 
+- A deploy or a scale-in that deletes unready hosts first costs their places for ten minutes each. If it takes three in a row, with no host back in between, it halts a good rollout.
+- Those three faults are tested in the simulator and by unit tests, and not on real processes.
 - Attached readers get no notice through the shared file, only through the agent's `/readyz`.
 - A host that waits for a permit keeps the snapshot that it downloaded, so it replays up to an hour of log while it is away.
 - The turn to stage has only a unit test. Two tables of 43 MB under one cap of 3.9 tables both drained, as a small table keeps half of the spare room to itself.

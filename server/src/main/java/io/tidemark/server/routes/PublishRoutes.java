@@ -324,7 +324,11 @@ public final class PublishRoutes {
                       .formatted(party.withdrawn() + 1))
               : Errors.explain(e);
       // The message may quote a key.
-      LOG.info("publish ended with an error: {}", error.code());
+      LOG.info(
+          "publish ended with an error: {}; while {}, after {}",
+          error.code(),
+          party.job.progress().step(),
+          party.job.times());
       var event = PublishEvents.failure(error);
       if (e instanceof WrongStampException wrong) {
         event.putAll(wrong.fields());

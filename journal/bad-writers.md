@@ -57,6 +57,8 @@ Most were found by `PastPropertyTest`, whose model was written from the rules an
 
 ## Open
 
+- `PastPropertyTest -Dstories=200` fails its last story. A key's erasure stands, one writer increments it and is reverted, and another deletes it and is reverted.
+  The second revert names the key as left alone, and the model names none. Neither would change that row. Which is right has not been settled.
 - `benchmarks/undo.py` has not been run at its defaults, which are the targets' sizes: 10 GB and a day of log.
 - A job whose cut is from before a bad writer's changes publishes over the reverted rows, which keep their reverted values until the next build. `publish` only says so.
 - A revert that leaves rows to a build exits with 0.

@@ -20,10 +20,14 @@ At first a rollback still wrote a snapshot of its own from that copy. On eight q
 But on two cores that also took 20,000 changes a second, it took 29 s where a rollback with no log took 3. The time was no longer the log's: a cold process read, compared and packed 500,000 rows on one starved thread.
 So a rollback's chain now starts from the copy itself. That is the one change to the replicated state, and it waits for `release-5`. If the copy is let go before the commit, the same empty delta follows the version's own chain.
 
-Hosts then replay the log since the copy, so it is made after one change for each row, and no longer two. The price is paid whether or not anyone rolls back.
+**That gained less than expected.** On the same two cores, 16 million changes late, the rollback was accepted after 21 s and served after 33, against 3 and 11 with no log. 0.4.1 took 55 and 114.
+A profile at a fifth of the size shows no time in the log. It goes to the compiler, and to a delta back from the live table that is tried before the commit and then given up.
+Our reading is that the log has made the two versions more alike, so the verdict comes late. That is at most one pass over the rows, however late the rollback is. Committing first and adding the delta later would end the wait.
+
+Hosts replay the log since the copy, so it is made after one change for each row, and no longer two. The price is paid whether or not anyone rolls back.
 A roll of four million rows over eight million changes took about 17 s on two quiet threads. By that, a table at 20,000 changes a second costs one origin about a tenth of a core, and each origin's disk 5 MB/s. That is under half of what the live version's snapshots write.
 
-Only the default target is rolled. `--to` an older version still pays for its log, at about 0.8 µs for each small change and 3 µs for the rig's.
+The roll of a placed table runs on its servers, which has not been tried on real processes. Only the default target is rolled. `--to` an older version still pays for its log, at about 0.8 µs for each small change and 3 µs for the rig's.
 
 ## One row
 
@@ -75,11 +79,19 @@ An origin now spends 12.5 s on a million rows of 1 KB, against a floor of about 
 A change costs about 3 µs to roll, of which the spill's zstd is 0.7. Leaving it uncompressed would write 380 GB for 48 hours of log.
 **The command now costs more than the origin,** at 15 s a million rows, and was not worked on. A snapshot that is cut from memory costs 4.5 s a million, as it still spells every row.
 
+## Misses that were measured and not worked on
+
+- **100,000 changed rows take 5.7 to 6.5 s until hosts serve them,** as in 0.4.1, against a target of 3. In the middle run the upload took 1.1 s, the build 1.5, the origins' staging 0.7, the command's start and short steps 1.1, and the hosts and their reports 1.4.
+  The building origin spent 22 s of processor on that, its first such build. How much of it is the compiler was not measured.
+- **An empty origin copies 27 to 42 MB/s across 70 ms.** The copy of 150 MB lasts only seconds, in a new process that also replays, behind a proxy in Python. With no delay it reached 48 to 63, so distance is not the main limit.
+  0.4.1's log in those runs was 50 MB, which Raft's own journal probably supplied twice, at 22 and 26 MB/s. Its third run copied at 2.2.
+
 ## The long runs
 
 | Run | Result |
 |---|---|
 | 80 GB of log, as 80 million deletes with keys of 1 KB, before any change on this page | A build from the held cut passed, and so did a rollback. Each took 9 minutes on shared cores. 0.4.1 failed both |
 | `benchmarks/long_log.py billion`: 1,010,000,000 changes to 100,000 rows, in 683 MB | A host's rows matched their arithmetic after a restart, a rollback, a build from the cut at 0, and a backup and restore. The rollback took 20 s, as the roll was 86 million changes behind the flood. The build took 318 s |
+| Three origins under single-change writes and 10,000 changes a second, on the final code | The leader was frozen twice and killed twice, the rolling origin lost its disk twice, and all were killed once. A rollback with that origin down gave the same rows as the first build rolled through all 3 million changes |
 
-The billion ran with the index and the first form of the roll, and with the parallel collector to save time. 48 hours at 20,000 a second are 3.5 billion changes and 350 GB, which nothing has run. By the rig's 3 µs, a build over them takes 25 minutes on eight cores, and 150 GB of scratch.
+The billion ran with the index and the first form of the roll, before builds were divided by group and before `KeyRuns`, and with the parallel collector to save time. It should be run again. 48 hours at 20,000 a second are 3.5 billion changes and 350 GB, which nothing has run. By the rig's 3 µs, a build over them takes 25 minutes on eight cores, and 150 GB of scratch.

@@ -28,6 +28,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The origin's speed](origin-speed.md) | Each origin rehearses a leader's code. Its beat and its patience are replaced |
 | [Waiting only under load](waiting-under-load.md) | A token bucket whose gap doubles while that fills batches. What an origin really writes to disk |
 | [The pace of commits](pace-of-commits.md) | Batches are as small as some host has a use for. Where a change's time goes, hop by hop |
+| [What a change costs](cost-of-a-change.md) | The floor of sockets and syncs, each cut with its gain, and what stands in the way of the stream's targets |
 | [One frame for a connection](one-frame.md) | Busy tables share a packet, and a quiet one trusts the connection. What a frame costs a host and a relay |
 | [Noticing a lost leader](notice-of-death.md) | A link that closes the moment that its process dies. A frozen leader still costs its silence |
 | [The origin log](origin-log.md) | One batch an entry, and each member's own ticks, still hold. Its choice of Ratis is replaced |

@@ -42,7 +42,7 @@ A thread with a table of files to itself closes those as it ends, in 1 to 2 ms, 
 
 | Not built | Why |
 |---|---|
-| Standing at once, with no missed heartbeat | It would save about 20 ms. But a proxy that closes idle connections would cause elections |
+| Standing at once, with no missed heartbeat | It would save about 20 ms. But a proxy that closes idle connections would cause elections. The leader [is now asked instead](cost-of-a-change.md#each-step) |
 | A second process that shares the memory, so that all sockets close at once | It has to be made to die too, and the kernel's killer takes both |
 
 A lost machine gives no notice, and costs what a frozen leader does. So does a kill on Linux before 5.9, or one in which that thread is the last.

@@ -3,6 +3,8 @@
 A busy table was saved every 10 ms, so a host that asked for frames more often than that gained nothing. A change took about 40 ms in the worst second, where Valkey takes 4 to 10.
 Now the writer and the leader shorten their gap in step with the shortest `--frame-interval` that any host of the table asks for. At 1 ms a write waits for no timer. By default a busy table is saved as before.
 
+[A later entry](cost-of-a-change.md) has the floor, and the cuts that followed.
+
 *The large machine* has 32 virtual AMD cores, and runs three origins, three relays and 16 hosts with TLS, at 2,000 changes/s, in JVMs about 25 s old. *Four cores* are of a busy machine, so trust only their ratios.
 
 ## Hop by hop
@@ -112,5 +114,5 @@ Single changes to an embedded host, on four cores with no TLS, one run. Cells ar
 
 A followed file was the worst when quiet, at 12 ms against a pipe's 2.5 in an earlier run. It was polled every 20 ms, and now every 2 while it grows.
 
-**Kafka is the worst when busy, and is not mended.** By reading, a record waits for up to three of the connector's rounds: the consumer fetches ahead as a poll returns, so each poll gives what was there a round ago.
-A round has a question to the broker and the leader's beat in it. A second poll before each save should take a round off. With a host at 1 ms the median was 11.
+**Kafka was the worst when busy.** By reading, a record waits for up to three of the connector's rounds: the consumer fetches ahead as a poll returns, so each poll gives what was there a round ago.
+A round has a question to the broker and the leader's beat in it. [A second poll](cost-of-a-change.md#each-step) now comes before each save. With a host at 1 ms the median was 11.

@@ -167,7 +167,26 @@ Reckoned for 400 GB of the rig's rows, which take about 135 GB of memory. Their 
 
 ## Under faults
 
-`benchmarks/server_faults.py` times writes while servers fail, and `python3 -m audit --placed` checks the promises.
+`benchmarks/server_faults.py` times increments, from when they were due, while servers fail.
+
+On four shared cores, with four servers, 300,000 rows and 2,000 changes a second, the slowest write took this many ms. The second run had its folders in memory.
+
+| Placed | Killed | Frozen | Cut off | Slow link | Slow processor | Emptied | Old disk | Added | Removed | Backup | Cold host |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 100 | 57 | 77 | 52 | 58 | 52 | 269 | 3,232 | 522 | 2,079 | 1,748 | 4,595 |
+| 2,793 | | | | | | 90 | 87 | | | | |
+
+Other work took up to half of those cores in both runs, so the large figures settle nothing. A writer waits for each answer, and falls behind once one takes over 40 ms: in the second run, the one writer that was examined had no single write over 0.4 s.
+All 366,920 increments of the first run were counted once. An earlier try with 1.5 million rows, six servers and 8,000 changes a second saturated the cores, mostly with compiling, and was stopped once the table was placed.
+
+| Check | Result |
+|---|---|
+| `python3 -m audit --placed`, once each, with 4 to 8 faults on four cores | `mixed`, `disks` and `tables` pass |
+| The same, `erasure` | It fails. A feed's `set_tags` came 1.4 s after its key's erasure, while hosts were over a second behind, and never showed. That fits [the rule for a feed's backlog](../docs/reference/erasure.md#a-feeds-backlog), which this scenario's model lacks. The record does not show that it was set aside, so that is not proved |
+| The same, `calm` | Its promises held, but three planted faults were missed, in the run whose export took 140 s. It was not run again |
+| The other scenarios | Not run on placed tables |
+| `rig sim --tables --placing --slices --chains` | Four seeds pass |
+| A build in two parts, while a server joined and another was removed | Every row was right, an erased one too |
 
 ## What is left, in order of worth
 

@@ -173,6 +173,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The simulator](simulator.md) | The product's origins, relays and subscribers run on one seeded queue of events. HTTP and a table's build are stand-ins |
 | [Ninety minutes of builds and faults](soak.md) | One process of each role is never ended, and what it uses is sampled |
 | [The record check](record-check.md) | Every kind of client and fault runs at once, and a model judges the record. Its finds are listed there |
+| [Features against each other](features-together.md) | What an independent reader tried on real processes and found, and the tally of earlier bug hunts' scripts |
 | [The review's fault scripts](finds.md) | Three of their 141 cases need a one-line change for 0.4.0. The rest hold |
 | [Benchmarks of 0.1](benchmarks-0.1.md) | The figures at a24d765, with 1,001 subscribers and the peers |
 | [Benchmarks of 0.2.0 and 0.3.0](benchmarks-0.2.md) | Their freshness and cost, the peers, sick origins, and rows |

@@ -60,7 +60,7 @@ So a reader of whole batches pays about a fifth more than before. That cost has 
 
 - **Small batches are sent as history uncompressed.** With one change in each, that is 127 bytes a change, against 42 at 160. The stored log [now compresses them together](cost-of-a-change.md#each-step).
 - **A write that comes before a new cluster is ready** can be saved before `release-5`. The feature then waits as in an upgrade, and until then the log names no writers.
-- The faulty relay has run only in the simulator, and so have sliced stand-ins.
+- Sliced stand-ins have run only in the simulator. The faulty relay has [run on real processes](features-together.md) too.
 
 ## What meets it
 

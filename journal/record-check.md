@@ -41,8 +41,15 @@ Each ran for two and a half to four minutes on four cores of a busy machine, wit
 | b9257e99 | 201 | Eight cores, as for the next two | 131,470 | 525,139 changes | 102 |
 | b9257e99 | 202 | 9 drains | 73,304 | 183,450 changes | 92 |
 | b9257e99 | 203 | Four table servers | 123,254 | 365,044 changes | 128 |
+| 02abb67c | 301 | A roll from 0.4.1, one node at a time, with sliced hosts. It ended with the roll | 130,825 | 322,936 changes | None |
+| e846980b | 303 | Builds on four table servers, each from two commands | 46,858 | 164,273 changes | 60 |
+| ca0179fe | 305 | Tables placed during the faults, two uploaders and a standby. All of it under `nice`, on more cores | 34,662 | 166,229 changes | 68 |
+| ca0179fe | 306 | The same roll as 301, and on for a turn after `release-5` was enabled | 30,298 | 100,494 changes | None |
 
-Not run: the sliced crowd, and table servers that stay away past the retention or meet old disks of all origins.
+Two more failed. Seed 302, a roll on 02abb67c, met the known empty row of an hourly build from before `release-5`, which has since been mended.
+Seed 304 placed its tables during the faults on four saturated cores. No answer was wrong, but its last three builds each passed their limit of 40 s. Builds run at a low priority, which is the likely cause, and that seed was not repeated.
+
+Not run: Kafka, TLS, three regions, a roll under faults since 107, the sliced crowd, and table servers that stay away past the retention or meet old disks of all origins.
 
 ## Finds
 
@@ -62,7 +69,4 @@ The first came from a record. The others came from reading the changes, and all 
 Hosts also restarted from their checkpoints with empty, wide and expiring rows and 100,000 names of tags: with other slices, as agents, after a rollback and with a flipped bit. Each dump was right.
 Not tried: a rollback while an empty host has a head start, and all table servers losing their disks.
 
-## The scripts of earlier bug hunts
-
-They were hardly run. Of the open bugs' scripts, 21 ran on 8b49c050 and 18 held. Two need a checkout with Kafka. In the last, a publish with a hot wide row took 45 s for a limit of 20, on starved cores, and was not repeated.
-The scripts of the fixed bugs, about 390, were not run. Those that run 0.3.0 beside this release are retired.
+[Features against each other](features-together.md) has the later finds, and the tally of earlier bug hunts' scripts.

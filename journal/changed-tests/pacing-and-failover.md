@@ -17,3 +17,5 @@ A second reading found:
 | Test | Before | Now | Why it is as strict |
 |---|---|---|---|
 | `SicknessTest.aKilledLeaderIsReplacedAfterOneMissedHeartbeat` | No write waits 55 ms | `…OnceItFailsToAnswer`: none waits 35 ms | Only the limit changed, and it fell. A new test sends false notices at each moment between two heartbeats |
+
+A second reader finds it stricter.

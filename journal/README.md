@@ -90,6 +90,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Versions as chains](chains.md) | A small build commits by its delta, checked by a digest from its whole rows. A rollback shares the chain that it restores |
 | [A refresh at 10 GB](refresh-at-ten-gigabytes.md) | Each stage against its floor. Every thread reads the file, and the writer does less for each staged row. An origin loads while Raft catches up. Restarts still miss |
 | [What slows a change during a refresh](changes-in-a-refresh.md) | Large syncs, zstd holding up safepoints, a delta that fills a link, and a relay's collections. The quiet table just keeps its 100 ms, and 1.5 times is still missed |
+| [The manual's length](manual-length.md) | Rare cases moved from the reference to the internals. The aim of 55,000 words is missed |
 | [Lists, merges and an embedded host's port](lists-and-merges.md) | A column's type says what a list becomes. A merge is a join in the command, and costs an export |
 | [Files from other tools](table-files.md) | A file that could be read in two ways is refused. One page reader takes every Parquet encoding |
 | [Whole rows or tag edits](delta-form.md) | A delta holds an edit where that saves a quarter of the row |

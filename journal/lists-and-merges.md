@@ -22,7 +22,17 @@ Go's first version allocated: cgo checks each pointer to an opaque C type throug
 
 The command joins the job's lines with the cut's export, in 256 temporary files, and uploads whole rows as `--changed-only` does. A null travels as a deadline that passed in 1970, so the readers needed no new kind of row.
 
-Joining in the build would move no table to the command. It lost because origins of 0.4.1 and table servers would each need it, and it would be a new case in the seam. So a merge costs at least an export, however few rows it names. `benchmarks/merge.sh` times it.
+Joining in the build would move no table to the command. It lost because origins of 0.4.1 and table servers would each need it, and it would be a new case in the seam. So a merge costs at least an export, however few rows it names.
+
+`benchmarks/merge.sh 500000` ran three times on 32 idle cores of an AMD EPYC, with one origin, no subscriber and rows of 1 KB:
+
+| | Seconds |
+|---|---|
+| An export alone | 3.5 to 4.9 |
+| One tag merged into 1% of the rows | 5.8, 5.5, 5.0 |
+| Into every row | 12.2, 9.7, 9.7 |
+
+The export stands in the way of a small merge. An export of only the named keys would remove it, and is not built. A merge has not run on a placed table, or at 10 GB.
 
 ## The port
 
@@ -30,6 +40,14 @@ The sidecar's HTTP code is built on the client module, so the builder finds it a
 The unit test passed while the released jar lacked the service: the shade plugin had dropped its file. `.ci/check-release` now asks a bidder that runs on that jar.
 
 A view counts its lookups in two fields of its own, and adds them to the table's when it is closed or reopened.
+That cost nothing measurable in `bin/rig reads lookups --keys ZIPF --reads find,match --threads 1,16`, which reopens its view for each lookup. Each build ran three times in turn, on the same 32 cores:
+
+| Millions of lookups a second | Not counted | Counted |
+|---|---|---|
+| `find`, one thread | 4.5, 4.6, 5.1 | 4.8, 4.9, 5.0 |
+| `find`, 16 threads | 76, 74, 77 | 69, 78, 83 |
+| `match`, one thread | 2.6, 2.5, 2.5 | 2.7, 2.6, 2.6 |
+| `match`, 16 threads | 36, 36, 39 | 37, 41, 40 |
 
 ## On real processes
 

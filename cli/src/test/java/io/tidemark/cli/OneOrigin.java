@@ -15,6 +15,7 @@ import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -36,7 +37,7 @@ public final class OneOrigin implements AutoCloseable {
     static KeptPort any() throws IOException {
       var socket = new Socket();
       socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress("127.0.0.1", 0));
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       return new KeptPort(socket);
     }
 

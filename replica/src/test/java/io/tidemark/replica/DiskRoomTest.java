@@ -1,6 +1,7 @@
 package io.tidemark.replica;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,7 +47,7 @@ class DiskRoomTest {
       assertThat(sim.tryUntil(() -> host.checkpoints.checkpointOf(2) == null, ofSeconds(20)))
           .isEqualTo(givesWay);
       host.pieceCost = Duration.ZERO;
-      sim.runUntil(() -> host.keepsLogAfter > first, ofSeconds(300));
+      sim.runUntil(() -> host.keepsLogAfter > first, ofMinutes(5));
       assertThat(host.checkpoints.checkpointOf(2).snapshot().position()).isGreaterThan(first);
       host.start();
       host.assertLevel();

@@ -51,7 +51,7 @@ class PipelinesPageTest {
 
       assertThat(run(examples.get(1), origin)).contains("Published version 2");
       assertThat(origin.rows()).containsExactly(row("cars", 1003));
-      assertThat(run(examples.get(3), origin)).contains("Published version 3");
+      assertThat(run(examples.get(4), origin)).contains("Published version 3");
       assertThat(origin.rows()).containsExactly(row("boat", 1003));
     }
   }
@@ -64,7 +64,7 @@ class PipelinesPageTest {
             .results()
             .map(match -> match.group(1))
             .toList();
-    assertThat(examples).hasSize(4);
+    assertThat(examples).hasSize(5);
     return examples;
   }
 
@@ -87,12 +87,18 @@ class PipelinesPageTest {
       feed(origin, "tags-0", -1, 930, 1000);
       feed(origin, "tags-1", -1, 878, 20_000);
       feed(origin, "tags-0", 930, 931, 300_000);
-      assertThat(run(examples.get(3), origin)).contains("Dry run", "Published version 3");
+      assertThat(run(examples.get(4), origin)).contains("Dry run", "Published version 3");
       assertThat(origin.rows()).contains(row("boat", 321_003 + written));
 
       assertThat(run(examples.get(2), origin))
           .contains("Published version 4", "1 rows added, 1 removed");
       assertThat(origin.rows()).hasSize(2).contains(row("boat", 321_003 + written));
+
+      assertThat(run(examples.get(3), origin)).contains("Published version 5");
+      assertThat(origin.rows())
+          .containsExactlyInAnyOrder(
+              row("boat", 321_003 + written),
+              "{\"key\":\"user-19\",\"tags\":{\"score\":\"0.7\",\"sports\":\"1799003600\"}}");
     }
   }
 

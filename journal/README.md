@@ -17,7 +17,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Histories have names](histories.md) | Catalogs, batches and versions carry their epochs, and one function says whether two have forked |
 | [Origins in three regions](three-regions.md) | Timeouts follow the least round trip, and the log crosses on 16 connections. A lost region costs about 1.5 s |
 | [The harder target](harder-target.md) | Met with 1,000 hosts and small tables, at the second try and with more relays. At full size, the loss of every relay gives way first |
-| [The targets at their real size](at-real-size.md) | The three questions that need many machines, and what they showed |
+| [The targets at their real size](at-real-size.md) | No wrong answer with 1,000 hosts, a billion rows or 5,000 hosts. Most times miss, and losing every relay at 5,000 stops writes |
 | [10 GB on 100 hosts](hundred-hosts.md) | The swarm keeps its pace. The upload and the build miss their times, and a second rewrite did not fit |
 | [Where the time goes](where-the-time-goes.md) | 10 GB on 972 hosts takes 1.6 times the limit for most, who wait for the origins, and 2.7 for the last, which stage on one thread |
 | [Adopting only what differs](adoption.md) | A snapshot states each chunk's digest, and a host makes the equal ones from its rows. It helps only a quiet table |

@@ -61,7 +61,31 @@ The second has [its own entry](hundred-hosts.md).
 
 ## A thousand hosts
 
-[The benchmarks](../docs/benchmarks.md#large-fleets) have both runs' figures. Each took about 1,070 cores for 12 minutes. The first was of e5af2615, and the second of 8919a637.
+Release 0.4.0 ran [`bin/rig harder`](../docs/internals/testing.md#many-tables-in-three-regions) twice with 1,000 hosts, ten tables and 20,000 changes/s, in three regions 70 ms apart.
+Each host had about a core, on 120 virtual machines whose speed varies twofold or more. Five origins had 8 cores and relays 4, each with 1 Gbit/s.
+**The tables were scaled down** to 100,000 rows for the largest, from a goal of 400 GB in all on 5,000 hosts. Waves were 5 s apart.
+
+| Time to 99% of a region's running hosts, in the worst second | Target | 6 relays a region | 5 relays, and an earlier build |
+|---|---|---|---|
+| A quiet table, while another is rewritten, a relay dies and 200 hosts start cold: the leader's region | 320 ms | 195 ms | 224 ms |
+| The same in the far region that lost the relay | 355 ms | 252 ms | **894 ms: missed** |
+| The same in the other far region | 355 ms | 226 ms | 285 ms |
+| Any table, with every relay killed | 5 s | 1.4 s | 2.7 s |
+| Any table, with the leader's region killed | 2 s | 1.0 s | 1.3 s |
+
+With six relays every check passed, on 2.2 million reads and 10,000 whole tables, and neither outage caused a reload of the large table. In calm periods a host took 31% of a core, a relay 78% and an origin 156%.
+With five, the four that were left filled their links. That run ended early, as cold hosts on slow machines had not caught up, so only its reads were checked.
+
+Larger fleets were simulated, with one table, three origins and no limit on processors. Times run from saved to 99%.
+
+| Hosts | Changes/s | Relays killed and frozen | Every relay killed (target 5 s) |
+|---|---|---|---|
+| 5,000 | 2,000 | | 870 ms |
+| 20,000 | 2,000 | 24 ms | Not shown |
+| 3,000 | 20,000 | | **Missed:** 70% are current after 14 s |
+| 5,000 | 20,000 | 38 ms | |
+
+Each run took about 1,070 cores for 12 minutes. The first was of e5af2615, and the second of 8919a637.
 
 ```sh
 bin/rig harder --here ... --hosts 1000 --rows 100000 --rate 20000 --steady 20s --origin-flag=--wave-interval=5s \
@@ -125,6 +149,8 @@ The tables' size costs time and memory. These extend [the run of 10 GB](hundred-
 | Five deploys a day | They need agents, as an embedded host loads its tables again |
 
 ## Not shown
+
+This is as of 0.4.0. [Later runs](at-real-size.md) had the real sizes.
 
 Large tables and a large fleet together. The region is killed and not cut off, its writers live on, and each region is one zone. No packets were dropped on purpose, and hosts' links were not capped.
 The cold hosts had machines of their own. Only Java readers attach. Far hosts' times are placed by round trips, which assumes that both ways are equally long.

@@ -86,6 +86,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The seam audit](seam-audit.md) | The build is searched for logged changes, and the likely wrong stamps are tried. Small errors can pass |
 | [Publishing speed](publish-speed.md) | The upload is compact and leaves out known rows, and the snapshot is copied once while it is built. Rows stay packed, which does not pay with many names |
 | [What a build costs](build-cost.md) | Only the needed changes are decoded, offsets have an index, and rows stay packed. The command is no faster, and the length of the log still counts |
+| [Builds divided among table servers](divided-builds.md) | Each group is built by one of its servers, and the origin only adds up, audits and commits. Copying the result often takes longer than building it |
 | [Builds and rollbacks over a long log](long-log.md) | The version before is rolled forward in the background, an index finds a few keys' changes, and larger chunks list their names less often. A billion changes gave right rows |
 | [Versions as chains](chains.md) | A small build commits by its delta, checked by a digest from its whole rows. A rollback shares the chain that it restores |
 | [A refresh at 10 GB](refresh-at-ten-gigabytes.md) | Each stage against its floor. Every thread reads the file, and the writer does less for each staged row. An origin loads while Raft catches up. Restarts still miss |

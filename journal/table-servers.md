@@ -57,7 +57,7 @@ It decides nothing. The origins ask it questions, and put the answers together. 
 9. **A check sees the head.** A row must be of the leader's live version. At position p it counts only if the leader still has every write after p, and has noted where every write up to p was saved. Otherwise it asks again.
 10. **Silence costs time alone.** With no answer from a part, only writes with an `increment` or `set_tags` in that part are refused, as `table_behind`. With no majority in some part, no digest is agreed and no snapshot is cut, hosts go on following the log, and `check` says so.
 11. **A read at an origin is one state, at or past the head when it was asked.**
-12. **A build reads one agreed state.** Whole shards are checked against its digests at the origin, since a build may copy them into a new version.
+12. **A build reads one agreed state.** Each [builder](divided-builds.md) is among the servers that agreed on it, since a build may copy whole shards into a new version.
 
 ## The attack on paper
 

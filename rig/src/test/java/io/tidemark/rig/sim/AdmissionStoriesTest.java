@@ -166,6 +166,8 @@ class AdmissionStoriesTest {
       value = "no snapshot of that version is left, and an older checkpoint is not used",
       withExceptions = AssertionError.class)
   void soIsRotOnAVersionWhoseSnapshotTheOriginsHaveDropped() {
+    // Or the origins would keep that snapshot for a day, to read the past.
+    fleet.retainLogFor(ofSeconds(20));
     stayOnARetiredVersionWithAFullDisk();
     // Or the room of the log that it lets go would be enough for a checkpoint.
     host().host.disk().capacity(0);

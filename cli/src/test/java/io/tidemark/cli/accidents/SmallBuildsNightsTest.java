@@ -91,15 +91,25 @@ class SmallBuildsNightsTest {
       assertThat(memoryBytes(bidder)).isPositive().isLessThan(memoryBytes * 3 / 2);
       assertThat(relay.get("/v1/status").path("bulk_bytes_received").asLong())
           .isBetween(tableBytes, 12 * tableBytes);
-      for (NodeProcess node :
-          Stream.concat(cluster.origins.stream(), Stream.of(relay, bidder)).toList()) {
-        soon()
-            .ignoreExceptions()
-            .untilAsserted(() ->
-                assertThat(bytesIn(node.dir.resolve("chunks")))
-                    .as("%s", node.dir)
-                    .isLessThan(5 * tableBytes));
+      requireChunksUnder(5 * tableBytes, List.of(relay, bidder));
+      // The origins also keep the past, which may take three snapshots until it expires.
+      requireChunksUnder((5 + 3) * tableBytes, cluster.origins);
+      for (NodeProcess origin : cluster.origins) {
+        origin.close();
+        origin.args.addAll(List.of("--log-retention", "8s"));
       }
+      cluster.start();
+      requireChunksUnder(5 * tableBytes, cluster.origins);
+      requireRight(bidder);
+    }
+  }
+
+  private static void requireChunksUnder(long bytes, List<NodeProcess> nodes) {
+    for (NodeProcess node : nodes) {
+      soon()
+          .ignoreExceptions()
+          .untilAsserted(() ->
+              assertThat(bytesIn(node.dir.resolve("chunks"))).as("%s", node.dir).isLessThan(bytes));
     }
   }
 

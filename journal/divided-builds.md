@@ -55,9 +55,9 @@ Three parts from Spark 4.1's executors, in its local mode, published 200,000 row
 
 **Building only a lost server's groups again was not built.** Its rows exist only in the files, so they must be read and parsed again, which is most of the upload. The rest of the build is a fifth of an attempt.
 
-**The record check has not passed on this code with placed builds.** Four runs of `--servers 4 --retention 10s` on four cores of a busy machine found no lost or wrong row. Two showed a bug above.
+**The record check has not passed on this code with placed builds.** Four runs of `--servers 4 --retention 10s` on four cores of a busy machine found no lost or wrong row, and all failed. Two showed a bug above, and one of those ended before its faults began.
 In the other two, no build of the placed table after its first ended within the check's 40 or 60 s. Stack samples showed progress and no deadlock, and small builds at the origins took up to 35 s there.
-So starved cores are the likely cause, but that is not shown. Two things make a small placed build dearer than it need be: it has up to 48 shares, each with its own spills and sort of the log,
+In one, an attached reader was also over 4 s behind its agent, and a server missed a deadline to recover. Starved cores are the likely cause, but that is not shown. Two things make a small placed build dearer than it need be: it has up to 48 shares, each with its own spills and sort of the log,
 and every builder must answer a pause within 400 ms, where a snapshot needs only two of three.
 
 ## Twelve servers, three, and one large origin

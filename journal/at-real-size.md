@@ -60,7 +60,7 @@ Three of the four tables of 1 KB rows took one change a second, and the fourth 1
 - **The quiet table's worst second came with a needless election,** "against a late leader", while the busiest origin was at 85% of its cores. Commits of the large table took 178 ms in the median second, on a round trip of 70. Neither was traced.
 - Some relays filled their disks, said so, and went on. A relay keeps two or more hosts' slices, of 9 GB each.
 - A rehearsal at a tenth found that one death gave a region's last server all its parts, 19 GB of 24. Servers now take only what they have room for.
-- Hashing a host's table took up to four minutes, and the report about 20 on 16 busy cores.
+- Hashing a host's table took up to four minutes, and the report under 25 on 16 busy cores.
 
 ## Five thousand hosts
 

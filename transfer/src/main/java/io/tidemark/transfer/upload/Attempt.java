@@ -15,6 +15,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Digest;
 import io.tidemark.core.Failures;
+import io.tidemark.core.HeapShare;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.table.RowSink;
 import io.tidemark.formats.table.TableReader;
@@ -58,6 +59,9 @@ public final class Attempt {
 
   /** More than this outrun an origin's disk, and each holds a block in memory. */
   private static final int MAX_THREADS = 12;
+
+  /** The heap that a reading thread's lines and blocks need, with room for the collector. */
+  private static final long THREAD_BYTES = 32 << 20;
 
   /** Hears of the step under way, and how much of it is done. It throws to give up. */
   public interface Watcher {
@@ -317,7 +321,10 @@ public final class Attempt {
   private void read(UploadNames names, int firstFile, Consumer<UploadBlock> sender)
       throws IOException {
     table.read(
-        Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors()),
+        Math.clamp(
+            HeapShare.FILES.bytes() / THREAD_BYTES,
+            1,
+            Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors())),
         () -> new Sender(new UploadBlock(known, names), firstFile, sender));
     checkParts.accept(rows::get);
   }

@@ -203,7 +203,7 @@ class SubscriberStoriesTest {
   @Test
   void theDeltaOnItsDiskOutlastsACheckpointThatIsSlowToLoad() {
     restartSoonAfterAHeavyRefresh();
-    canary.host.disk().rate(5_000);
+    canary.host.disk().rate(2_000);
     sim.runFor(ofSeconds(7));
     assertThat(canary.health().position()).as("still loading").isEqualTo(Health.NONE);
     canary.host.disk().rate(0);

@@ -325,8 +325,9 @@ public final class History {
     Fetch fetch = fetches.get(after);
     if (fetch == null) {
       long end = gapEnd(after, through);
-      boolean sealed =
-          takesSealed && log.problem() == null && env.clock().nanos() >= sealedFromNanos;
+      // Sealed log comes by way of the disk, which is no use if that was too slow to give its own.
+      boolean diskServes = log.problem() == null && !log.held().hasAfter(after);
+      boolean sealed = takesSealed && diskServes && env.clock().nanos() >= sealedFromNanos;
       var started = new Fetch(end, fetch(after, end, sealed));
       fetches.put(after, started);
       return started.result().whenComplete((_, _) -> fetches.remove(after, started));

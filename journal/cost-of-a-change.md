@@ -47,7 +47,7 @@ A thread that has slept a millisecond pays for every line of code that it touche
 | Their frames are flushed once every table has had its turn | That host gets 115 packets a second against 150 | Counted. The largest table's frame came in more parts, so it had always missed the others' packet |
 | The scrub leaves a host's other chores a turn of their own | Together they held a change for 1.0 ms, four times a second | Not timed alone |
 | At 1 ms a host asks its standbys after 3 ms, and not 5 | | Not timed alone |
-| The Kafka connector polls again before a save (`FreshPolls`) | It should take one of three rounds off | Not timed |
+| The Kafka connector polls again before a save (`FreshPolls`) | It should take one of three rounds off. **No gain is shown** | Timed only on a starved machine, below |
 
 | Tried or weighed | Result |
 |---|---|
@@ -62,6 +62,24 @@ A thread that has slept a millisecond pays for every line of code that it touche
 
 The stored log no longer argues against it. Two things do. The floor alone takes 25% of the leader's core at 1,000 entries a second, which is the whole target for a leader, and we take 78 to 81 against 37 to 45 when paced.
 And every batch costs a host of a slice [13 to 30 bytes](log-by-group.md#what-small-batches-cost), which for three busy tables is about half as much again as its target.
+
+## Runs on a starved machine
+
+Three benchmarks ran side by side on the large machine, whose own host was busy: its cores waited 2,285 s in a run of 372. **They settle no target, and should be repeated.** A cell has each run that ended in time, in order.
+
+| What | This release | 0.4.1 |
+|---|---|---|
+| 200,000 changes/s for 12 s to four hosts, on 14 cores in turn: the worst second, ms | 13,235; 2,283 | 14,246; 2,461; 1,067 |
+| The rig's verdict. Which check failed was not kept, though both were far past its 5 s | Fail; pass | Fail; pass; pass |
+| The harder target's host, under a minute old, KB/s. The first was catching up | 310; 208; 206 | 883; 877 |
+| The same with `caps` sliced | 168; 115; 115 | Spoilt by a lost link; 869 |
+| That host, % of a core. Its fleet had 11 cores, and 0.4.1's 7 | 21; 14; 14 | 23; 21 |
+| 400 such hosts on a relay: ms to 99%, at worst; Mbit/s | 1,467 and 118; 528 and 188 | Not run |
+| Kafka at 1,000 a second to an embedded host: the median and 99%, ms | 110; 293 | 108; 320 |
+| The same to an attached reader | 108; 278 | 108; 316 |
+
+**In both runs the crowd lost a link or left the relay,** as it had in one of three before these changes. The cause is not traced, so a fault of this release is not ruled out.
+An attached reader was level with an embedded host here, and on four cores: 8.0 ms against 7.9 for a quiet table.
 
 ## What stands in the way
 

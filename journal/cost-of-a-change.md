@@ -78,6 +78,8 @@ Three benchmarks ran side by side on the large machine, whose own host was busy:
 | Kafka at 1,000 a second to an embedded host: the median and 99%, ms | 110; 293 | 108; 320 |
 | The same to an attached reader | 108; 278 | 108; 316 |
 
+Repeated on an idle machine at 73d3ce72, 200,000 changes/s for 20 s took 123, 169 and 116 ms, against 124, 98 and 105 for 0.4.1 in turn. All six runs passed every check.
+
 **In both runs the crowd lost a link or left the relay,** as it had in one of three before these changes. The cause is not traced, so a fault of this release is not ruled out.
 An attached reader was level with an embedded host here, and on four cores: 8.0 ms against 7.9 for a quiet table.
 

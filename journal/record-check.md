@@ -45,6 +45,8 @@ Each ran for two and a half to four minutes on four cores of a busy machine, wit
 | e846980b | 303 | Builds on four table servers, each from two commands | 46,858 | 164,273 changes | 60 |
 | ca0179fe | 305 | Tables placed during the faults, two uploaders and a standby. All of it under `nice`, on more cores | 34,662 | 166,229 changes | 68 |
 | ca0179fe | 306 | The same roll as 301, and on for a turn after `release-5` was enabled | 30,298 | 100,494 changes | None |
+| 73d3ce72 | 301 | Four table servers, on 14 idle cores. On four busy ones this seed [had failed four times](divided-builds.md), twice on bugs that are mended | 110,223 | 377,683 changes | 125 |
+| 73d3ce72 | 304 | Nine cores, and no placing, so it does not repeat the failed run below | 97,685 | 327,453 changes | 100 |
 
 Two more failed. Seed 302, a roll on 02abb67c, met the known empty row of an hourly build from before `release-5`, which has since been mended.
 Seed 304 placed its tables during the faults on four saturated cores. No answer was wrong, but its last three builds each passed their limit of 40 s. Builds run at a low priority, which is the likely cause, and that seed was not repeated.

@@ -5,7 +5,7 @@ from typing import Iterator
 
 from .check_data import in_order, saved_once, whole_states
 from .check_stories import Check
-from .check_time import FRESH_S, honest_staleness, recovers
+from .check_time import FRESH_S, honest_readiness, honest_staleness, recovers
 from .history import History, brief
 from .model import TOTAL
 from .record import Event, Events
@@ -115,3 +115,12 @@ def plants(events: Events) -> Iterator[tuple[str, Check, Events]]:
         slow = add(events["started_alone"][0], node="sidecar-1", t0=events["started_alone"][0]["t1"] - 30)
         yield "a host that waits 30 s", starts_without_origins, slow
         yield "a start on a halted version", starts_on_sound_version, add(listing, versions=halted, t1=0)
+        alone = next(start for start in events["started_alone"] if start["ready"])
+        early = old | {
+            "node": alone["node"],
+            "life": alone["life"],
+            "position": 0,
+            "t0": alone["t0"],
+            "t1": alone["t0"],
+        }
+        yield "a start on less than the relays have", honest_readiness, add(early)

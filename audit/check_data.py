@@ -8,7 +8,7 @@ from typing import Iterator
 from .history import History, brief
 from .model import Table, apply, corrected, lacks, log_hash, row_hash
 from .record import Event
-from .writers import NAMED, SOURCES
+from .writers import CLERK, NAMED, SOURCES
 
 
 def saved_once(history: History) -> Iterator[str]:
@@ -34,7 +34,7 @@ def right_writers(history: History) -> Iterator[str]:
     for log in history.events["log"]:
         senders = history.senders[log["after"] : log["through"]]
         for position, (sender, named) in enumerate(zip(senders, log["writers"]), log["after"] + 1):
-            if named != (sender if sender in NAMED + SOURCES else None) and not (upgrades and named is None):
+            if named != (sender if sender in (*NAMED, *SOURCES, CLERK) else None) and not (upgrades and named is None):
                 yield f"{sender} sent change {position}, but the log names {named}: {brief(log)}"
 
 

@@ -91,6 +91,9 @@ def serves_cut_off(history: History) -> Iterator[str]:
 
 
 def honest_readiness(history: History) -> Iterator[str]:
+    """With every origin lost, a host may start on all that the relays have. Its age then counts up to that loss."""
+    losses = [fault["t1"] for fault in history.events["fault"] if fault["node"].startswith("origin")]
+    alone = {(start["node"], start["life"]): start for start in history.events["started_alone"]}
     started = {(start["node"], start["life"]): start["t1"] for start in history.events["start"]}
     for process, events in history.by_process("read", "refusal").items():
         if process[0].startswith("origin"):
@@ -103,6 +106,8 @@ def honest_readiness(history: History) -> Iterator[str]:
                     yield f"a refusal that no fault explains: {brief(event)}"
             elif not ready:
                 ready = True
+                if process in alone and event["t1"] <= alone[process]["t1"]:
+                    unready_at = max(time for time in losses if time < started[process])
                 age = history.age(event["position"] or 0, unready_at)
                 if age > FRESH_S and event["t1"] < started[process] + ALONE_S:
                     yield f"it became ready {age:.1f} s out of date: {brief(event)}"

@@ -3,6 +3,7 @@
 from collections import Counter
 from typing import Iterator
 
+from . import check_backlogs as backlogs
 from . import check_cluster as cluster
 from . import check_data as data
 from . import check_stories as stories
@@ -17,6 +18,7 @@ CHECKS: list[Check] = [
     *(data.published_once, time.honest_staleness, time.honest_readiness, time.stays_counted, time.goes_on),
     *(time.wait_reaches_all, time.no_reloads, time.recovers, time.honest_feed_lag, time.serves_cut_off),
     *(time.honest_old_version, data.exact_backups, data.keeps_stored, data.right_writers),
+    *backlogs.CHECKS,
     *stories.CHECKS,
     *cluster.CHECKS,
 ]
@@ -46,6 +48,7 @@ def counts(history: History) -> Counter[str]:
         rollbacks=rollbacks,
         snapshot_loads=sum(max(read.get("snapshot_loads", 0) for read in reads or [{}]) for reads in processes),
         erasures=sum(change["op"] == "erase" for change in history.log),
+        set_aside=len(history.set_aside),
         power_cuts=len(events["power"]),
         vetoes=len(events["veto"]),
         changes_of_origins=len(events["changed"]),
@@ -123,6 +126,6 @@ def plants(events: Events) -> Iterator[tuple[str, Check, Events]]:
 
 def missed_plants(events: Events) -> Iterator[str]:
     general = plants if events["run"][0]["scenario"] == "calm" else stories.plants
-    for name, check, planted in [*general(events), *cluster.plants(events)]:
+    for name, check, planted in [*general(events), *cluster.plants(events), *backlogs.plants(events)]:
         if not any(check(History(planted))):
             yield f"{check.__name__} missed a planted fault: {name}"

@@ -93,6 +93,7 @@ class Cluster:
         self.record = Record(folder / "record.jsonl")
         self.nodes: list[Node] = []
         self.erased: list[str] = []
+        self.backlog_due = threading.Event()
         sh("mount -t tmpfs tmpfs /run; ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
         counts = {"origin": traits.origins + traits.spares, "relay": traits.relays, "crowd": traits.crowds}
         for role, count in (ROLES | counts | {"sidecar": traits.sidecars, TABLE_SERVER: traits.table_servers}).items():

@@ -2,10 +2,21 @@
 
 import itertools
 import math
+import re
 from bisect import bisect_left
 
 from .model import Change
 from .record import Event, Events
+
+
+def offsets_in(listing: Event) -> set[tuple[str, int]]:
+    """Each entry's message ends with its offsets, such as `7, 9-11`."""
+    return {
+        (entry["source"], offset)
+        for entry in listing["records"]
+        for first, last in re.findall(r"(\d+)-?(\d*)", entry.get("message", "").partition("offsets: ")[2])
+        for offset in range(int(first), int(last or first) + 1)
+    }
 
 
 class History:
@@ -29,6 +40,14 @@ class History:
             self.log += self.writes[write_id]["changes"]
             self.senders += [self.writes[write_id]["writer"]] * len(self.writes[write_id]["changes"])
             self.ends.add(len(self.log))
+
+        # A feed's change that the origins list as set aside is logged as one that does nothing. `check_backlogs` judges it.
+        self.listed = [offsets_in(listing) for listing in events["set_aside"]]
+        aside = set().union(*self.listed)
+        self.set_aside = {p: c for p, c in enumerate(self.log, 1) if (c.get("source"), c.get("offset")) in aside}
+        for position, change in self.set_aside.items():
+            kept = {field: change[field] for field in ("key", "source", "offset")}
+            self.log[position - 1] = kept | {"op": "remove_tags", "names": []}
 
         # saved_by[p] is the first time at which any client knew that position p, or a later one, was saved.
         sightings = [(ack["last"], ack["t1"]) for ack in self.acks]

@@ -113,11 +113,11 @@ class Pipeline:
             self.publishing.set()
             try:
                 result = subprocess.run([*command, f"--origin={self.cluster.urls}"], capture_output=True, timeout=limit)
-                code, answer = result.returncode, json.loads(result.stdout)
+                code, answer, said = result.returncode, json.loads(result.stdout), result.stderr.decode()[-2000:]
             except subprocess.TimeoutExpired:
-                code, answer = -9, {}
+                code, answer, said = -9, {}, ""
             self.publishing.clear()
-            self.record.add("publish", id=build, t0=t0, code=code, flags=flags, answer=answer)
+            self.record.add("publish", id=build, t0=t0, code=code, flags=flags, answer=answer, said=said)
             if answer.get("error") == "base_replaced":  # Its cut was taken while another version was going out.
                 command.append("--force=older")
             if answer.get("error") == "another_history":  # All origins were down together, and kept their disks.
@@ -137,7 +137,9 @@ class Pipeline:
             self.record.add("rollback", to=target, answers=[self.order(line, (200, 400, 404, 409)) for _ in "12"])
 
     def order(self, line: str, final: tuple[int, ...]) -> Event:
-        """Asks under the ticket that the origins offer, which outlasts every retry."""
+        """Asks under the ticket that the origins offer, which outlasts every retry. Earlier releases have none."""
+        if self.cluster.origins[0].checkout != self.cluster.tested:
+            return self.ask(line, final=final)
         ticket = self.ask(f"{line}&lifetime_ms={PATIENCE_S * 1000}", final=(428,))["ticket"]
         return self.ask(f"{line}&ticket={ticket}", final=final)
 

@@ -119,6 +119,13 @@ class Reader:
         self.end("log", began, after=after, through=through, digest=log_hash(changes), marks=marks, writers=writers)
         return changes
 
+    def set_aside(self) -> bool:
+        began = self.begin("set-aside")
+        status, answer = request(self.node.host, "GET /v1/set-aside")
+        if status == 200:
+            self.end("set_aside", began, records=answer["records"])
+        return status == 200
+
     def recent_log(self, length: int = 300) -> bool:
         _, fleet = request(self.node.host, "GET /v1/fleet")
         head = fleet.get("head", 0)

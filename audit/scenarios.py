@@ -321,6 +321,7 @@ class Run:
         except TimeoutError:  # Only the log can place the writes that had no answer, so that the rest can be checked.
             for origin in self.cluster.origins:
                 Reader(self.cluster, origin).recent_log(10**9)
+                Reader(self.cluster, origin).set_aside()
             raise
         finally:  # A process that waits for a hung disk would outlive the run.
             for disk in (node.disk for node in self.cluster.nodes if node.disk):
@@ -366,6 +367,7 @@ class Run:
         for reader in [Reader(self.cluster, node) for node in self.cluster.origins]:
             self.wait(lambda: reader.export(cut["position"]) is None and f"an export from {reader.node.name}")
             self.wait(lambda: not reader.recent_log(cut["position"]) and f"the log of {reader.node.name}")
+            self.wait(lambda: not reader.set_aside() and f"what {reader.node.name} has set aside")
         self.wait(lambda: not backups.take(self.cluster, None) and "a backup")
         for node in self.cluster.of("sidecar"):
             Reader(self.cluster, node).dump()

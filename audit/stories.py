@@ -94,6 +94,15 @@ class Deploy(Story):
         self.level()
 
 
+class Erasure(Story):
+    """After its faults, a source holds back a change while its key is erased, so that every run has a backlog."""
+
+    def rounds(self) -> None:
+        super().rounds()
+        self.cluster.backlog_due.set()
+        self.wait(lambda: self.cluster.backlog_due.is_set() and "the backlog's key to be erased")
+
+
 class Restore(Story):
     """After its faults, all origins lose their disks. A backup from before the last erasures is restored."""
 
@@ -162,4 +171,4 @@ class Restore(Story):
         self.note_tables("build", 2)
 
 
-STORIES = {"sick": Sick, "origin-reads": OriginReads, "deploy": Deploy, "restore": Restore}
+STORIES = {"sick": Sick, "origin-reads": OriginReads, "deploy": Deploy, "erasure": Erasure, "restore": Restore}

@@ -1,9 +1,10 @@
 """The HTTP and Redis clients. Each request has a connection of its own, and is never sent twice."""
 
-import http.client
 import json
 import socket
 from typing import Any, BinaryIO
+
+from .support import exchange
 
 HTTP_PORT = 7402
 REDIS_PORT = 7403
@@ -12,16 +13,8 @@ REDIS_PORT = 7403
 def request_lines(host: str, line: str, body: Any = None, timeout: float = 2) -> tuple[int, list[Any], str | None]:
     """Sends a request such as `GET /v1/dump`. Gives the status (0 without a whole answer), JSON lines and version."""
     method, path = line.split()
-    connection = http.client.HTTPConnection(host, HTTP_PORT, timeout=timeout)
-    try:
-        connection.request(method, path, None if body is None else json.dumps(body).encode())
-        response = connection.getresponse()
-        lines = [json.loads(text) for text in response.read().splitlines()]
-        return response.status, lines, response.getheader("Tidemark-Version")
-    except (OSError, http.client.HTTPException):
-        return 0, [], None
-    finally:
-        connection.close()
+    status, text, headers = exchange(host, HTTP_PORT, method, path, body, timeout)
+    return status, [json.loads(line) for line in text.splitlines()] if status else [], headers.get("Tidemark-Version")
 
 
 def request(host: str, line: str, body: Any = None, timeout: float = 2) -> tuple[int, dict[str, Any]]:

@@ -9,11 +9,12 @@ from typing import Any
 from . import odd
 from .cluster import Cluster, Node
 from .model import MARK, TEXT, TOTAL, Change
-from .record import Event
+from .record import Event, now
 from .wire import request
 
 SOURCES = ["feed-1", "feed-2"]
 NAMED = ["http-1", "http-2"]
+CLERK = "clerk"  # A named writer that only erases the key of a backlog.
 
 
 class Writer:
@@ -45,9 +46,9 @@ class Writer:
         ]
         return rng.choices(kinds, [45, 40, 11, 2, 2])[0]
 
-    def draw(self, invalid_share: float) -> Event:
+    def draw(self, invalid_share: float, *more: Change) -> Event:
         write_id, valid = next(self.ids), self.rng.random() >= invalid_share
-        changes: list[Change] = [{"op": "set_tags", "key": MARK, "tags": {"id": write_id}}]
+        changes: list[Change] = [{"op": "set_tags", "key": MARK, "tags": {"id": write_id}}, *more]
         changes += [self.change() for _ in range(500 if self.rng.random() < 0.002 else self.rng.randrange(5))]
         changes += [] if valid else [{"op": "increment", "key": TEXT, "name": "word", "by": 1}]
         changes += [{"op": "increment", "key": TOTAL, "name": self.name, "by": 1}]
@@ -89,17 +90,29 @@ class Writer:
         """A write is in the source from when it is recorded. Now and then the feed is slow to save one."""
         after = 0
         while not self.rest():
-            write = self.draw(invalid_share=0)
+            backlog = self.name == SOURCES[0] and self.cluster.backlog_due.is_set()
+            write = self.draw(0, *[{"op": "put", "key": "late", "tags": {"back": "1"}}] * backlog)
             changes = [change | {"offset": offset} for offset, change in enumerate(write["changes"], after + 1)]
             through = ends[self.name] = after + len(changes)
             self.record.add("write", **write | {"changes": [change | {"source": self.name} for change in changes]})
             time.sleep(random.uniform(0.3, 1.5) if random.random() < 0.003 else 0)
+            if backlog:
+                Writer(self.cluster, CLERK, 0, self.done).erase("late")
+                self.cluster.backlog_due.clear()
+                time.sleep(1.1)
+            t0 = now()
             answer = self.send({"source": self.name, "after": after, "through": through, "changes": changes})
             if answer.get("error") == "wrong_offset" and answer["offset"] == through:
                 last = self.position_at(through)  # An earlier attempt was saved.
                 answer = {"status": 200, "first": last - len(changes) + 1, "last": last}
-            self.record.add("answer", id=write["id"], **answer)
+            self.record.add("answer", id=write["id"], t0=t0, **answer)
             after = through
+
+    def erase(self, key: str) -> None:
+        write = self.draw(0, {"op": "erase", "key": key})
+        self.record.add("write", **write)
+        answer = self.send({"writer": self.name, "seq": 1, "changes": write["changes"]})
+        self.record.add("answer", id=write["id"], **answer)
 
     def position_at(self, offset: int) -> int:
         while True:

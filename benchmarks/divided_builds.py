@@ -8,6 +8,7 @@ With `--servers 0`, one origin has --cores-each. A counter that is written durin
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -23,6 +24,8 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+from processor import Threads
+
 FIRST_PORT = int(os.environ.get("PORT_BASE", "21000"))
 FILES = 24
 
@@ -34,6 +37,7 @@ class Site:
         self.urls: dict[str, str] = {}
         self.counted = 0
         self.slowest = 0.0
+        self.profiles = False
 
     def start(self, role: str, name: str, cores: list[int], flags: str = "") -> None:
         port = FIRST_PORT + 2 * len(self.urls)
@@ -94,16 +98,28 @@ class Site:
         while not done.wait(0.05):
             self.count_once()
 
+    def profile_until(self, done: threading.Event) -> None:
+        """Prints how many cores the builders kept busy in each second, and their busiest threads."""
+        names = [name for name in self.processes if name.startswith("server")] or ["origin"]
+        threads, totals = Threads([self.processes[name].pid for name in names]), [0]
+        while not done.wait(1):
+            totals.append(threads.read().total())
+        print(" ", *(f"{(now - was) / 1e9:.0f}" for was, now in itertools.pairwise(totals)), end=": ")
+        print(*(f"{name} {nanos / 1e9:.0f}" for name, nanos in threads.read().most_common(7)), sep=", ")
+
     def timed(self, name: str, version: int, commands: list[str]) -> None:
         start, before, had = time.monotonic(), self.processor_seconds(), self.host_megabytes()
         done = threading.Event()
-        counter = threading.Thread(target=self.count_until, args=(done,))
-        counter.start()
+        jobs = [self.count_until, *[self.profile_until] * self.profiles]
+        helpers = [threading.Thread(target=job, args=(done,)) for job in jobs]
+        for helper in helpers:
+            helper.start()
         try:
             self.run(*commands)
         finally:
             done.set()
-            counter.join()
+            for helper in helpers:
+                helper.join()
         took, early = time.monotonic() - start, self.host_megabytes() - had
         spent = " + ".join(f"{now - was:.0f}" for now, was in zip(self.processor_seconds(), before, strict=True))
         while (read := self.fetch("origin", "/v1/read?table=t", {"keys": ["writes"]})).get("version") != version:
@@ -118,7 +134,7 @@ class Site:
         )
 
     def steps(self, version: int) -> str:
-        found = re.search(rf"publish done: \w+\[version={version},.*; (.*)", (self.work / "origin.log").read_text())
+        found = re.search(rf"publish done: version {version} .*; (.*)", (self.work / "origin.log").read_text())
         steps = {step: int(ms) / 1000 for step, ms in re.findall(r"(\w[\w ]+) (\d+) ms", found[1] if found else "")}
         upload, copy = steps.pop("uploading", 0) + steps.pop("starting", 0), steps.pop("copying it to a majority", 0)
         load = steps.pop("loading it at the leader", 0)
@@ -145,21 +161,25 @@ def measure(site: Site, options: argparse.Namespace) -> None:
     for name in list(site.urls):
         while not site.fetch(name, "/readyz"):
             time.sleep(0.1)
-    site.run("table create t" + " --placed" * bool(options.servers))
+    while site.command("table create t" + " --placed" * bool(options.servers)).wait():
+        time.sleep(0.5)  # Placing needs a feature, which takes a moment to come.
     if options.host:
         site.start("relay", "relay", others)
         site.start("subscriber", "host", others, "--table t")
     while not site.count_once():
         time.sleep(0.1)
     load = f"bin/rig writes --table t --rate {options.rate} --duration 1h --origin {site.urls['origin']}"
-    for version, (name, folder) in enumerate(zip(("first", "rewrite"), tables, strict=True), 1):
+    for version, name in enumerate(["first", *["rewrite"] * options.rewrites], 1):
+        folder = tables[1 - version % 2]
         files, count = sorted(map(str, folder.glob("*.jsonl"))), options.uploaders
-        common = f"--table t --at 0 --id {name} --one-wave --expect-rows {options.rows} --force=older,size,content"
+        common = (
+            f"--table t --at 0 --id {name}-{version} --one-wave --expect-rows {options.rows} --force=older,size,content"
+        )
         parts = [f"publish {' '.join(files[i::count])} --part {i + 1}/{count} {common}" for i in range(count)]
         site.timed(name, version, parts)
         if options.rate and version == 1:
             site.processes["writes"] = subprocess.Popen(load.split(), stdout=subprocess.DEVNULL)
-    site.timed("rollback", 3, ["rollback --table t --one-wave"])
+    site.timed("rollback", options.rewrites + 2, ["rollback --table t --one-wave"])
     peak = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{site.processes['origin'].pid}/status").read_text())[0]
     disk = sum(file.stat().st_size for file in (site.work / "origin").rglob("*.chunks"))
     status = site.fetch("origin", "/v1/status?table=t")
@@ -175,6 +195,8 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=1_000_000)
     parser.add_argument("--shape", default="SEGMENTS")
     parser.add_argument("--uploaders", type=int, default=2)
+    parser.add_argument("--rewrites", type=int, default=1, help="the later ones find the servers' code compiled")
+    parser.add_argument("--threads", action="store_true", help="shows where the builders' processor time went")
     parser.add_argument("--rate", type=int, default=0, help="changes a second during the rewrite and the rollback")
     parser.add_argument("--host", action="store_true", help="adds a relay and a host")
     parser.add_argument("--tables", type=Path, help="keeps the generated tables between runs")
@@ -183,6 +205,7 @@ def main() -> None:
     subprocess.run(["bin/rig", "--version"], check=True, capture_output=True)
     with tempfile.TemporaryDirectory(prefix="divided-builds-") as work:
         site = Site(Path(work))
+        site.profiles = options.threads
         try:
             measure(site, options)
         finally:

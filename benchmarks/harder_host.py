@@ -17,6 +17,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -111,12 +112,13 @@ def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
     for name, sliced in HOSTS.items():
         tables = ",".join(f"{table}:3/10" if i < sliced else table for i, table in enumerate(TABLES))
         fleet.start("subscriber", name, 1, f"--origin {URLS} --table {tables}")
-    line_of(fleet.java("Traffic", "2g", fleet.driver, flags.rows))
+    line_of(fleet.java("Traffic", "2g", fleet.driver, flags.rows, 20_000))
     time.sleep(flags.warm_up)
 
-    head = fleet.status(ORIGINS[0], "users")["head"]
+    head, began = fleet.status(ORIGINS[0], "users")["head"], time.monotonic()
     rates = fleet.rates([*HOSTS, *ORIGINS], flags.seconds)
-    print(f"users took {(fleet.status(ORIGINS[0], 'users')['head'] - head) / flags.seconds:.0f} changes/s")
+    saved = fleet.status(ORIGINS[0], "users")["head"] - head
+    print(f"users took {saved / (time.monotonic() - began):.0f} changes/s")
     print("origins:", *(f"{100 * rates[name][0]:.0f}%" for name in ORIGINS))
     for name in HOSTS:
         print(f"{name}: {rates[name][1] / 1000:.0f} KB/s, {100 * rates[name][0]:.1f}% of a core", flush=True)
@@ -125,9 +127,9 @@ def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
         crowd = fleet.java("Crowd", "4g", fleet.work / "pki/subscriber", fleet.work, flags.crowd, 10, *TABLES)
         line_of(crowd)
         cores, _, sent = fleet.rates(RELAYS[:1], 9)[RELAYS[0]]
-        fed, median, worst = line_of(crowd).split()
-        print(f"relay: {fed} hosts, {sent * 8 / 1e6:.0f} Mbit/s, {100 * cores:.0f}% of a core;", end=" ")
-        print(f"campaigns reached 99% in {median} ms at the median, and {worst} at worst")
+        print(f"relay-0: {sent * 8 / 1e6:.0f} Mbit/s, {100 * cores:.0f}% of a core; {line_of(crowd)}", end="")
+        reasons = re.findall(r"primary .* at position \d+: (.*)", (fleet.work / "Crowd.log").read_text())
+        print("why the crowd chose or dropped a primary:", dict(Counter(reasons).most_common(5)))
 
 
 def require_sound(fleet: Fleet) -> None:

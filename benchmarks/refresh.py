@@ -80,6 +80,10 @@ class Fleet:
         number = self.names.index(name)
         return f"{network.address(number) if self.reference else '127.0.0.1'}:{FIRST_PORT + 2 * number + offset}"
 
+    def peer(self, name: str) -> str:
+        """Where the other origins reach it."""
+        return self.address(name)
+
     def url(self, name: str) -> str:
         return "http://" + self.address(name, 1)
 
@@ -89,7 +93,7 @@ class Fleet:
         if self.reference and name not in self.processes:
             self.mbits[name] = network.SUBSCRIBER_MBIT if role == "subscriber" else network.SERVER_MBIT
             network.add_host(name, self.names.index(name))
-        peers = ",".join(f"{origin}={self.address(origin)}" for origin in ORIGINS)
+        peers = ",".join(f"{origin}={self.peer(origin)}" for origin in ORIGINS)
         folder = (self.work if role == "origin" else self.others) / name
         words = f"ip netns exec {name} " if self.reference else ""
         words += f"bin/tidemark {role} --name {name} --dir {folder} --listen {self.address(name)}"
@@ -113,6 +117,11 @@ class Fleet:
         done = subprocess.run(["bin/tidemark", *words.split(), "--origin", self.urls], capture_output=True, text=True)
         if done.returncode != 0:
             raise RuntimeError(done.stderr)
+
+    def generate(self, flags: str) -> Path:
+        folder = self.work / "table"
+        subprocess.run(f"bin/rig table {folder} --rows {self.rows} --shape {self.shape} {flags}".split(), check=True)
+        return folder
 
     def write(self, keys: list[str], rate: int = 2000, writer: int = 1) -> None:
         draw, start = random.Random(writer), time.monotonic()
@@ -209,11 +218,6 @@ class Refreshes(Fleet):
         sent = self.sent_bytes() - sent
         stages = ("" if words == "rollback" else self.stages() + "; ") + self.events(start, ROLLING)
         return f"{end - start:.1f} s ({stages}), CPU {costs} s, sent {sent / 1e6:.1f} MB, {oldest}"
-
-    def generate(self, flags: str) -> Path:
-        folder = self.work / "table"
-        subprocess.run(f"bin/rig table {folder} --rows {self.rows} --shape {self.shape} {flags}".split(), check=True)
-        return folder
 
     def first(self, subscribers: int, rate: int) -> str:
         table = self.generate("")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times hosts' starts on four cores each, until they are ready, and says where their processors' seconds went.
 
-    benchmarks/starts.py FOLDER ROWS [--shape SHAPE] [--mbit N] [--rate N] [--hosts KIND,...] START...
+    benchmarks/starts.py FOLDER ROWS [--shape SHAPE] [--mbit N] [--rate N] [--hosts KIND,...] [--trace] START...
 
 Run it from the root of the checkout to measure, which may be of an earlier release. With --prepare it only makes in the
 folder what those starts need. A start is one of:
@@ -13,6 +13,7 @@ folder what those starts need. A start is one of:
     hollow   Hollow's consumer, from a snapshot of the same rows on its disk
 The kinds of host are sidecar, agent and embedded. They start side by side if there are cores for that.
 Changes flow meanwhile. A host is ready only once it is current, and must then meet the origin's digest.
+--trace adds, for each second of a start but the first, the megabytes that came over a capped link and the tenths of a core that were busy.
 """
 
 import argparse
@@ -28,6 +29,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -39,8 +41,8 @@ FILL_RATE = 200_000
 KINDS = ["sidecar", "agent", "embedded"]
 STATES = {"fresh": "fresh", "late": "late", "cold": "aged", "slice": "aged", "rollout": "aged"}
 THREADS = {"C. Compiler": "jit", "G1|GC": "gc", "tidemark-bulk": "bulk", "tidemark-stream": "table"}
-# An origin cuts a snapshot when the log since its last is a sixteenth of that.
-AGED_LOG_SHARE = 0.9 / 16
+# An origin cuts a snapshot when the log since its last is a sixteenth of that, and past a floor: see SnapshotCutter.
+AGED_SHARE, LOG_SHARE, LOG_FLOOR_BYTES, LEAST_BYTES_A_CHANGE = 0.9, 1 / 16, 32 << 20, 32
 JAVA = Path(os.environ["JAVA_HOME"], "bin")
 
 
@@ -92,6 +94,11 @@ class Host:
     pid: int
     url: str
     output: Path | None
+
+    def progress(self) -> tuple[int, int]:
+        """The bytes that have come over its capped link, and its processor time."""
+        received = re.findall(r"eth0: *(\d+)", Path(f"/proc/{self.pid}/net/dev").read_text())
+        return sum(map(int, received)), processor_seconds(self.pid).total()
 
     def status(self) -> Any:
         time.sleep(0.03)  # Asking more often would take the host's cores.
@@ -160,32 +167,37 @@ class Site:
         shutil.copytree(self.folder / source, self.folder / target)
 
     def prepare(self) -> None:
-        starts, table = set(self.args.starts), self.folder / "table"
+        starts = set(self.args.starts)
         self.folder.mkdir(parents=True)
         run(f"{JAVA}/javac -proc:none -cp out/cli/lib/* -d {self.folder} {Path(__file__).parent}/starts/Embedded.java")
-        run(f"bin/rig table {table} {self.rows} --parts 16")
-        with ThreadPoolExecutor() as beside:
-            others = []
+        with ThreadPoolExecutor() as beside, ExitStack() as files:
+            table, others = files.enter_context(tempfile.TemporaryDirectory()) + "/table", []
+            run(f"bin/rig table {table} {self.rows} --parts 16")
             if "hollow" in starts:
                 others.append(beside.submit(run, f"bin/rig reads hollow-start {self.folder}/hollow --from {table}"))
             if "rollout" in starts:
                 others.append(beside.submit(run, f"bin/rig table {self.folder}/next {self.rows} --churn 1 --rewrite"))
             with self.origin():
                 run(f"bin/tidemark publish {table} --at 0 --origin {self.url}")
-            if starts & {"cold", "slice", "rollout"}:
-                self.age()
+            if "hollow" not in starts:
+                files.close()
+            self.copy("origin", "origin-aged")
             if starts & {"fresh", "late"}:
                 self.prepare_restarts()
+            if starts & {"cold", "slice", "rollout"}:
+                self.age()
             for other in others:
                 other.result()
-        shutil.rmtree(table)
 
     def age(self) -> None:
-        most, log = AGED_LOG_SHARE * size(self.folder / "origin/chunks"), self.folder / "origin/log"
+        shutil.rmtree(self.folder / "origin", ignore_errors=True)
+        own = (self.folder / "origin-aged").rename(self.folder / "origin")
+        most = AGED_SHARE * max(LOG_SHARE * size(own / "chunks"), LOG_FLOOR_BYTES)
         with self.origin():
             self.fill(most / 200)
-            self.fill(status(self.url)["head"] * (most / size(log) - 1))
-        self.copy("origin", "origin-aged")
+            head = status(self.url)["head"]
+            self.fill(most / max(LEAST_BYTES_A_CHANGE, size(own / "log") / head) - head)
+        own.rename(self.folder / "origin-aged")
 
     def prepare_restarts(self) -> None:
         own = self.folder / "host-0"
@@ -195,15 +207,16 @@ class Site:
             downloaded, changes = checkpoint.read_bytes(), CHANGES_PER_BYTE * size(own / "chunks")
             self.fill(changes, host)
             while checkpoint.read_bytes() == downloaded and not list(own.glob("chunks/draft-*")):
-                self.fill(max(changes / 5, 200_000), host)
+                self.fill(max(changes / 40, 100_000), host)
             seconds_until(lambda: checkpoint.read_bytes() != downloaded)
             written = max(own.glob("chunks/*.chunks"), key=lambda file: file.stat().st_mtime).stat().st_size
-            print(f"a checkpoint of {written / 1e6:.0f} MB came after {host.status()['position']} changes")
+            came_after = host.status()["position"]
+            print(f"a checkpoint of {written / 1e6:.0f} MB came after {came_after} changes")
         self.copy("origin", "origin-fresh")
         self.copy("host-0", "host-fresh")
         with self.origin(), self.host("sidecar", 0) as host:
             seconds_until(lambda: host.status().get("ready"))
-            self.fill(changes, host)
+            self.fill(max(1.1 * changes, 0.85 * came_after), host)
         (self.folder / "origin").rename(self.folder / "origin-late")
         own.rename(self.folder / "host-late")
 
@@ -212,13 +225,20 @@ class Site:
 
     def report(self, what: str, host: Host, version: int, before: Any = None) -> str:
         spent = processor_seconds(host.pid) if before else Counter[str]()
-        seconds = seconds_until(lambda: (now := host.status()).get("ready") and now["version"] >= version)
+        began, marks = time.monotonic(), list[tuple[int, int]]()
+
+        def is_ready() -> object:
+            if self.args.trace and time.monotonic() > began + 1 + len(marks):
+                marks.append(host.progress())
+            return (now := host.status()).get("ready") and now["version"] >= version
+
+        seconds = seconds_until(is_ready)
         spent, ready = processor_seconds(host.pid) - spent, host.status()
         seconds_until(lambda: host.status()["verified_position"] >= ready["position"])
         megabytes = (ready["bulk_bytes_received"] - (before["bulk_bytes_received"] if before else 0)) / 1e6
-        return (
-            f"{what} {seconds:.2f} s, v{ready['version']} at {ready['position']}, {megabytes:.0f} MB: {in_words(spent)}"
-        )
+        trace = "".join(f" {(b[0] - a[0]) / 1e6:.0f}/{(b[1] - a[1]) / 10:.0f}" for a, b in pairwise(marks))
+        state = f"v{ready['version']} at {ready['position']}"
+        return f"{what} {seconds:.2f} s, {state}, {megabytes:.0f} MB: {in_words(spent)}{trace and ';'}{trace}"
 
     def start(self, start: str, kind: str, lane: int) -> str:
         with self.host(kind, lane, "default:0/8" if start == "slice" else "default") as host:
@@ -243,7 +263,7 @@ class Site:
             seconds_until(lambda: canary.status().get("ready"))
             before = canary.status()
             cut = json.loads(run(f"bin/tidemark cut --json --origin {self.url}"))["position"]
-            run(self.elsewhere(f"bin/tidemark publish {self.folder}/next --at {cut} --force=seam --origin {self.url}"))
+            run(self.elsewhere(f"bin/tidemark publish {self.folder}/next --at {cut} --force --origin {self.url}"))
             rewrite = beside.submit(self.report, "its canary", canary, 2, before)
             self.start_all("rollout")
             print(rewrite.result())
@@ -270,6 +290,7 @@ def main() -> None:
     parser.add_argument("rows", type=int)
     parser.add_argument("starts", nargs="+", choices=[*STATES, "hollow"])
     parser.add_argument("--prepare", action="store_true")
+    parser.add_argument("--trace", action="store_true")
     parser.add_argument("--shape", default="SEGMENTS")
     parser.add_argument("--hosts", type=lambda kinds: kinds.split(","), default=KINDS)
     parser.add_argument("--mbit", type=int, default=0)

@@ -3,7 +3,7 @@
 
 Run it from the checkout that is to be measured, which may be of an earlier release:
     benchmarks/stream.py [--hops] STORY [FLAGS FOR THE RIG...]
-The stories are `fleet`, `flood` at 200,000 changes a second, and `valkey`, which needs valkey-server.
+The stories are `fleet`, `flood` at 200,000 changes a second, `kafka`, and `valkey`, which needs valkey-server.
 A phase gives the ms until 99% of hosts had a change: in the worst second, in the median second, and for the median change.
 Processor time leaves out the JVMs' compilers, whose own follows a "+". With --hops it also says where the time went.
 In place of a story, `floor` times the bare sockets and syncs, and `inlets [NAME...]` each way in: see the files in stream/.
@@ -30,12 +30,13 @@ REFRESH = "publish+kill-relay+freeze-relay"
 QUIET = "quiet:20:1s,quiet:20:7s"
 LEADERS = "freeze-leader+wait:1s,heal+wait:2s,kill-leader+wait:1s"
 FLEET = "fleet --tls --full-jvms --script build,publish,"
+PEER = f"--readers 16 --rows 30000 --script warm-up:10s,steady:5s,build:10+wait:2s,{REFRESH}+wait:7s"
 STORIES = {
     "fleet": f"{FLEET}warm-up:10s,steady:5s,{QUIET},quiet:20:1s,build:10+wait:1s,{REFRESH}+wait:2s,heal+wait:2s,{LEADERS}"
     " --subscribers 16 --rows 30000 --zones 3",
     "flood": f"{FLEET}burst:100000:8s,burst:200000:20s --subscribers 4",
-    "valkey": f"peers valkey --script warm-up:4s,steady:5s,build:10+wait:2s,{REFRESH}+wait:4s"
-    " --tick 1ms --readers 16 --rows 30000",
+    "valkey": f"peers valkey --tick 1ms {PEER},heal+wait:5s,kill-leader+wait:3s",
+    "kafka": f"peers kafka --tick 10ms --timeout 250ms {PEER},heal+wait:12s,kill-leader+wait:3s",
 }
 SHOWN = re.compile(r"steady|quiet:\d+:(?!1s)|burst:200000|publish\+|\w+-leader")
 Readings = dict[tuple[str, int], list[tuple[float, float, float]]]
@@ -92,8 +93,8 @@ def tell(story: str, more: list[str], with_hops: bool, work: Path, memory: Path)
     words = STORIES[story].split()
     for flag in {word.split("=")[0] for word in more if word.startswith("--")} & set(words) - {"--tls", "--full-jvms"}:
         del words[words.index(flag) : words.index(flag) + 2]
-    if story == "valkey":
-        words += [f"--work={memory}/nodes", f"--start={int(time.time()) + 10}"]
+    if words[0] == "peers":
+        words += [f"--work={memory}/nodes", f"--start={int(time.time()) + (10 if story == 'valkey' else 25)}"]
     else:
         words += [f"--work={work}", f"--fleet-work={memory}"]
     environment = {**os.environ, "_JAVA_OPTIONS": stamping(work, memory)} if with_hops else None

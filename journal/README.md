@@ -29,6 +29,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Waiting only under load](waiting-under-load.md) | A token bucket whose gap doubles while that fills batches. What an origin really writes to disk |
 | [The pace of commits](pace-of-commits.md) | Batches are as small as some host has a use for. Where a change's time goes, hop by hop |
 | [What a change costs](cost-of-a-change.md) | The floor of sockets and syncs, each cut with its gain, and what stands in the way of the stream's targets |
+| [The edge of a slot](edge-of-a-slot.md) | Why frames stuck on their timer, why a crowd left its relay, and a dictionary for each slice |
 | [One frame for a connection](one-frame.md) | Busy tables share a packet, and a quiet one trusts the connection. What a frame costs a host and a relay |
 | [Noticing a lost leader](notice-of-death.md) | A link that closes the moment that its process dies. A frozen leader still costs its silence |
 | [The origin log](origin-log.md) | One batch an entry, and each member's own ticks, still hold. Its choice of Ratis is replaced |
@@ -67,6 +68,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 |---|---|
 | [Frames](batching.md) | Every parent sends with the first batch of each 20 ms of the log's clock, so a change waits once. Shorter slots cost every subscriber processor time |
 | [A relay's cost](relay-cost.md) | Fewer frames come in, and its compiler runs at nice 10. It still costs more than in 0.1, and 2,000 children a core is missed |
+| [Losing every relay](losing-every-relay.md) | An origin counts the hosts of all its tables together, and bounds what those in line cost it |
 | [No relay left](no-relay-left.md) | Origins admit by measured delay; the rest fetch from subscribers, against an origin's hashes |
 | [Failover](failover.md) | A relay takes three full feeds; a subscriber asks both standbys when a frame is late. One pure function chooses parents |
 | [The stream's bytes](stream-bytes.md) | Frames are coded with a dictionary learnt from the log, at zstd's level 1. That is about 100 KB/s, the target |
@@ -87,6 +89,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Publishing speed](publish-speed.md) | The upload is compact and leaves out known rows, and the snapshot is copied once while it is built. Rows stay packed, which does not pay with many names |
 | [What a build costs](build-cost.md) | Only the needed changes are decoded, offsets have an index, and rows stay packed. The command is no faster, and the length of the log still counts |
 | [Builds divided among table servers](divided-builds.md) | Each group is built by one of its servers, and the origin only adds up, audits and commits. Copying the result often takes longer than building it |
+| [The audit on table servers](audit-on-table-servers.md) | Which scenarios were played, and the cause of each failure: two faults in the product, four in the audit, and too few cores |
 | [Builds and rollbacks over a long log](long-log.md) | The version before is rolled forward in the background, an index finds a few keys' changes, and larger chunks list their names less often. A billion changes gave right rows |
 | [Versions as chains](chains.md) | A small build commits by its delta, checked by a digest from its whole rows. A rollback shares the chain that it restores |
 | [A refresh at 10 GB](refresh-at-ten-gigabytes.md) | Each stage against its floor. Every thread reads the file, and the writer does less for each staged row. An origin loads while Raft catches up. Restarts still miss |
@@ -139,6 +142,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Timing every command](command-speed.md) | A short command takes about as long as the JVM's start. Measured on 0.1 |
 | [Timing them again](command-speed-0.4.md) | Large writes and dumps are slower than in 0.1. Object storage was bound by the test's own server |
 | [Deployment](deployment.md) | The manifests allow for the worst ordinary rows and for tainted nodes. A moved origin needs its peers restarted, and the Redis port calls itself a master |
+| [Packages of one job](packages.md) | `core` and `publish` split at narrow seams. Most of the store stays together |
 
 ## Rules that replaced guesses in 0.5.0
 
@@ -176,9 +180,11 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Ninety minutes of builds and faults](soak.md) | One process of each role is never ended, and what it uses is sampled |
 | [The record check](record-check.md) | Every kind of client and fault runs at once, and a model judges the record. Its finds are listed there |
 | [Features against each other](features-together.md) | What an independent reader tried on real processes and found, and the tally of earlier bug hunts' scripts |
+| [The last independent test](last-independent-test.md) | Long logs, drains, merges and lost relays on real processes, and four ways in which a revert was silently wrong |
 | [The review's fault scripts](finds.md) | Three of their 141 cases need a one-line change for 0.4.0. The rest hold |
 | [Benchmarks of 0.1](benchmarks-0.1.md) | The figures at a24d765, with 1,001 subscribers and the peers |
 | [Benchmarks of 0.2.0 and 0.3.0](benchmarks-0.2.md) | Their freshness and cost, the peers, sick origins, and rows |
+| [Benchmarks of 0.4.0](benchmarks-0.4.md) | Its figures, beside 0.3.0 and the peers |
 | [The baseline](baseline.md) | The first build that passed every check, and comparisons with it |
 | [A thousand on one machine](crowd.md) | They fit in its memory and answer rightly, but do not fit in its cores |
 | [Separate machines](separate-machines.md) | Faults and fleets on a real network. Relay faults became worse than in 0.1, and then better |
@@ -189,6 +195,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Slices](slices.md) | Rows are filtered in the store, digests are split only where held slices end, and a wider slice is a repair |
 | [A secure cluster](secure-cluster-trial.md) | A trial of the first release from its manual alone |
 | [A bidder from the manual](bidder-trial.md) | No read was wrong, but backups and recovery broke where the default table was unused |
+| [A newcomer's trial](newcomer-trial.md) | Spark, Kafka, an upgrade and a revert gave right rows. Repeated ids, lists that could not be replaced and writers with no name tripped it |
 
 ## Faults found
 

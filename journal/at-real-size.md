@@ -2,6 +2,7 @@
 
 **All three ran, with no lost change or wrong answer. Most of their times miss, and with 5,000 hosts the loss of every relay stopped writes for 44 s.**
 [The benchmarks](../docs/benchmarks.md#large-fleets) have the figures. The runs took 98, 249 and 515 core-hours, and their rehearsals 40.
+Two later runs tried a mend of that, for 84 and 167 more. It held with 2,016 hosts, and has not run with 5,000.
 
 One machine of 32 cores holds a few dozen hosts, or under twenty with 10 GB. Three questions need more.
 
@@ -88,4 +89,41 @@ Saving took up to 44 s, and the fleet was level again about a minute after the r
 | Admission | It goes by table, so ten queues each judge the same overloaded machine |
 
 **Nothing keeps an origin's cores and link for Raft and the writers.** We guess that handshakes and the ten queues' first children are enough to starve them, but took no profile.
-Stand-ins need a leader and signed ticks, so the cure waits for what the outage has taken. This is the first thing to mend. One machine may show it with origins confined to a core or two.
+Stand-ins need a leader and signed ticks, so the cure waits for what the outage has taken. [What was found and changed](losing-every-relay.md).
+
+## A fourth question: do the origins now outlast the loss of every relay?
+
+The mend admits hosts by the load of a whole origin. One machine of 32 cores holds about 1,000 light hosts, with no distance between them, and the fault showed only at 5,000 in three regions.
+What an origin bears depends on the number of its connections and on its link, and not on the hosts' rows. So the least that answers it is 5,000 light hosts, with the product's followers and no tables, on 30 machines.
+With five origins, 24 relays and a driver that is 336 cores, under a fifth of the third question's. It runs before and after the mend, to show that such hosts bring the fault out. It checks no rows: the audit does that.
+
+**That run did not answer the question, and cost 84 core-hours.** We had rehearsed the light hosts only six at a time, and guessed that 167 would fit a machine. They saturated it, and most had not joined when the relays were killed.
+A first try also began 110 s late, and is not counted. What it did show is origins of 8 cores among 5,000 starved hosts that kept changing parents:
+
+| | Before the mend | With its first form |
+|---|---|---|
+| Changes of leader in 190 s | 3 | 1 |
+| The longest write | 17 s | 37 s |
+
+So keeping the leader was not enough. Each origin's own copy of the busy table fell behind, as it shares one thread with that table's hosts, and writes that need a check wait for it.
+Of one origin's samples in the outage, about a quarter assembled the whole status for the history of freshness, a fifth made vouchers for stand-ins' children, and a sixth heard reports.
+
+### With real hosts
+
+Those causes were [mended](losing-every-relay.md), but only the simulator and a few dozen hosts have run the new admission, and the simulator has no processor time. Does it hold with thousands of real hosts, and give right answers?
+Five thousand would pass the 1,200 core-hours that these questions may take. So this is the third question's run with 2,016 hosts on 84 machines, which is 753 cores.
+Origins have five cores, so that they are about as busy at rest as those of eight were with 5,000.
+
+| dd19a91e, one run | |
+|---|---|
+| Every relay killed for 20 s | No election, no origin called sick, and no origin's table behind. The longest write to the large table took 413 ms, against 140 in the 17 s before |
+| The worst second to 99% of the whole fleet, for the large table | 2.7 s without relays, and 4.9 s as they came back |
+| The same by region, for any table | Up to 10.8 s in the first, 2.4 s in the second and 3.3 s in the third. The slowest host had been over 30 s behind before the outage, on a machine with 69% of its cores stolen |
+| The leader's region killed | 2.4 s for the large table in one region, against 2. Otherwise under 1.7 s |
+| The quiet table, in a rewrite with a relay killed and a fifth of the hosts cold | 760 to 1,339 ms, against 320 to 355 |
+| An origin at rest | 171% of a core |
+| Checks | No change lost, no answer wrong and no staleness understated, in 4.8 million reads and 20,160 whole tables. The 5 s were broken in the first four seconds of traffic, at up to 5.5 s |
+
+**There is no run of the old admission at this size,** so this does not say what the mend gains. It says that the new one works among thousands of real hosts.
+Hosts loaded the large table 23 times from the relays' loss on. The rewrite's rollout had not ended by then, and we did not tell its loads from reloads.
+The rewrite reached 99% only after 169 s, most of which hosts spent waiting for their wave or budget. That was not traced.

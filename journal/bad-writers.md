@@ -37,8 +37,8 @@ Snapshots are cut often and dropped soon, so the log alone could not give yester
 A revert is a build of changed rows, and not a batch of writes. It is then atomic, has canaries and a rollback, and rolls forward over writes that come while it is made.
 It replays only the writer's keys, three ways at once: as it was, without the writer, and without the writer where a later build is overridden too. Where the last two differ, the tag is named.
 
-Reading every batch cost a key's history 325 ns a change, which would be 56 processor seconds for a day. With the log's index of keys, 43 million changes take 1.4 in all: see [the benchmarks](../docs/benchmarks.md#history-and-revert-in-050).
-A revert of over 65,536 changes cannot use that index, and reads all the log since the snapshot. Its 68 to 107 processor seconds there have not been profiled.
+Reading every batch cost a key's history 325 ns a change, which would be 56 processor seconds for a day. With the log's index of keys, 43 million changes take 1.4 in all: see [the benchmarks](../docs/benchmarks.md#history-and-revert).
+A revert of over 65,536 changes cannot use that index, and reads all the log since the snapshot. On 1 GB with 10 million changes, its profile has no one hot spot. The origin's samples were 27% recording the build's edits, 26% replaying and comparing the keys, and 14% sifting the log. Nothing was changed for speed.
 
 ## Wrong guesses
 
@@ -52,15 +52,33 @@ Most were found by `PastPropertyTest`, whose model was written from the rules an
 | A change's date is when it was saved | After a restore the log holds its time, so a revert found no change in its period. It now goes by the batch's time, and a lone origin's downtime begins an era |
 | An increment never grows a row | A counter gains digits, and was refused at the limit |
 | A new fault code is harmless | A `Writer` of 0.4.1 could not read the receipt |
+| The product was wrong in story 199 | [The model was](changed-tests/past-model.md): it counted as taken back what a revert had named and left |
+| A version with no job's stamp hides nothing | After a rollback to a version older than the past, or a standby's reload, a revert silently gave the replaced build's value. An independent test found both. Every overwrite before such a version is now named |
+| A contested row has a tag to name | In a table of bare keys it has none, and a revert said that nothing differed. Nor has it where the writer wrote the old value again, over the job's. The model had the same gaps. Both now name the row |
 | A counter keeps its name | Yesterday's dated counter vanishes from a good build |
 | The table that is short of memory is the one to name | It is the one that grows |
 
+## A job that runs across a revert
+
+A job reads a cut, a writer spoils a tag, a revert restores it, and the job publishes. The log puts the bad value over the job's, and the revert, as a later build, puts the old value over that.
+Without the writer the row would have the job's value. So it was a wrong row, with only a note. A job by offsets that never reads direct writes met it every night until the log dropped them.
+
+| Option | Verdict |
+|---|---|
+| Roll the build forward without the reverted changes | Exact only if the job holds none of them, and a bad writer that runs for hours spans a cut. Counters, bare rows and crossed changes all replay the log, and each would need the filter. Not built |
+| Refuse only where the job changed such a tag | That needs the rows as the job read them, which a later version no longer gives. Not built |
+| Refuse where a kept revert undoes changes that the build lacks | Chosen. `--force=revert` accepts the revert's values. It also refuses a job that only copies those rows |
+
+A nightly job by offsets is refused only for tags that it has, or rows that a bad `put` or `delete` replaced. The first version missed the latter, which a second reader found.
+That version went by the revert's edits, so it also missed a bad write of the value that a tag already had. The check now goes by the reverted changes in the log, and a revert that changes no row still makes a version, as its record.
+
+## The limit of a placed table
+
+The leader forgets a write's growth once the furthest server of each part shows it, but took the size from each part's first server. One that stood still gave an old size for up to 3 s.
+With one of three servers paused, 3,600 rows of 1 KB got in where 3,200 did without. The size now comes from the furthest server, and both runs saved 3,000 (`restrictions.py paused_server --placed`, once each).
+
 ## Open
 
-- `PastPropertyTest -Dstories=200` fails its last story. A key's erasure stands, one writer increments it and is reverted, and another deletes it and is reverted.
-  The second revert names the key as left alone, and the model names none. Neither would change that row. Which is right has not been settled.
-- `benchmarks/undo.py` has not been run at its defaults, which are the targets' sizes: 10 GB and a day of log.
-- A job whose cut is from before a bad writer's changes publishes over the reverted rows, which keep their reverted values until the next build. `publish` only says so.
-- A revert that leaves rows to a build exits with 0.
-- The past does not give way when table servers' disks fill, and a placed table can pass its limit by a second's writes.
-- No committed test covers the new routes' roles under TLS, the dashboard's history in a browser, or a revert of a feed from a real broker. Each was run once on real processes, and was right.
+- `benchmarks/undo.py` has not been run at its defaults, which are the targets' sizes. A revert reads the whole snapshot and the log since, so its time at 10 GB does not follow from the smaller runs.
+- The past does not give way when table servers' disks fill.
+- No committed test covers the dashboard's history in a browser, or a revert of a feed from a real broker. Each was run once on real processes, and was right.

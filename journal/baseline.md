@@ -87,3 +87,23 @@ Each had its own rig and JVM flags, with `-Xmx128m` added to the baseline's `con
 A killed leader costs under an eighth of what it did, and an origin a third. **But the refresh has given back much of its gain.** Commit 2846990 took 61 to 100 ms, about two fifths of the
 baseline's time beside it, and this takes two thirds. The two were not timed against each other. The slowest answer to the writer took 87 to 100 ms in this step, against 27 to 30 with 16 subscribers.
 So we suspect the origins, which here share their cores and their disk with 100 staging hosts. We did not test that.
+
+## Release 0.5.0
+
+Commit e57f1e15 and the baseline ran in turn in the same way. The baseline's first run was cut off after 130 s, as the machine's own host was very busy. The other five passed every check.
+
+| | Baseline | e57f1e15 |
+|---|---|---|
+| Steady, ms | 75, 65 | 35, 34, 37 |
+| A refresh with a relay killed and another frozen, ms | 267, 152 | **243, 233, 178** |
+| Its median second, ms | 56, 63 | 45, 39, 43 |
+| The leader killed, ms | 741, 906 | 76, 89, 64 |
+| The first load, from accepted to served, s | 4.0, 4.2 | **6.8, 4.0, 7.2** |
+| Freshness through it, ms | 296, 261 | **384, 527, 675** |
+| The refresh, from accepted to served, s | 2.9, 3.0 | 2.5, 2.8, 2.9 |
+| An origin, % of a core | 121, 148 | 37, 43, 40 |
+| A relay, % of a core | 15.5, 18.5 | 14.0, 13.6, 13.7 |
+| A subscriber, % of a core | 7.5, 8.2 | 7.6, 7.5, 7.7 |
+
+**The refresh's worst second has lost all its gain over the baseline,** though its median second is better than 0.4.0's 71 to 112 ms. That release took 124 to 155 ms at worst, beside a baseline of 144 to 202.
+We did not time the two releases against each other with 100 subscribers, and did not trace it. With 16 they are about level.

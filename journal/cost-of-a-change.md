@@ -3,7 +3,7 @@
 [Short frames](pace-of-commits.md) had missed every target for the stream. This entry measures the floor, profiles each hop against it, and says what was cut and what stands in the way.
 **A killed leader and a young host became clearly cheaper. What an entry costs, a quiet table and an old host did not.**
 
-*The large machine* has 32 virtual AMD cores. *Four cores* are of a busy Intel machine, in single runs, so trust only their ratios. [Benchmarks](../docs/benchmarks.md#the-stream-in-050) has the results.
+*The large machine* has 32 virtual AMD cores. *Four cores* are of a busy Intel machine, in single runs, so trust only their ratios. [The next entry](edge-of-a-slot.md) follows up what this one left open.
 
 ## The floor
 
@@ -62,6 +62,21 @@ A thread that has slept a millisecond pays for every line of code that it touche
 
 The stored log no longer argues against it. Two things do. The floor alone takes 25% of the leader's core at 1,000 entries a second, which is the whole target for a leader, and we take 78 to 81 against 37 to 45 when paced.
 And every batch costs a host of a slice [13 to 30 bytes](log-by-group.md#what-small-batches-cost), which for three busy tables is about half as much again as its target.
+
+## Results
+
+The releases and Valkey ran in turn, with 16 hosts on 24 cores of the large machine, and other fleets on the rest. Times are ms.
+
+| What | Target | 0.4.1 | 0.5.0 | With `--frame-interval 1ms` | Valkey 9.1, two runs | |
+|---|---|---|---|---|---|---|
+| Healthy | 1.5 x Valkey at 1 ms | 42, 46, 42 | 46, 43, 36 | 13.4, 14.3, 12.8 | 8.1, 8.5 | **Missed:** 1.5 to 1.7 x |
+| Its median change | | 21, 19, 19 | 24, 23, 19 | 3.2, 3.2, 3.0 | 1.2, 1.3 | |
+| A subscriber, % of a core without its compilers | Valkey's at 1 ms | 8.9, 9.0, 9.1 | 8.5, 7.9, 8.9 | 19, 18, 19 | 8.7, 9.7 | **Missed** |
+| The leader; a follower, the same | | 40 to 42; 28 to 29 | 37 to 45; 25 to 30 | 78 to 81; 50 to 58 | | |
+| A quiet table | 5 | 18, 12, 15 | 15, 14, 15 | 10.5, 8.7, 10.9 | | **Missed** |
+| A refresh with a relay killed and another frozen | A quarter of Valkey's at 1 ms; half by default | 54, 59, 47 | 55, 63, 70 | 66, 48, 43 | 90, 102 | **Missed, and worse** by default |
+| The leader killed | 60 | 75, 58, 72 | 45, 46, 49 | **62**, 53, 39 | | Met by default |
+| The leader frozen | 100 | 155, 131, 130 | 147, 121, 128 | 139, 127, 125 | | **Missed** |
 
 ## Runs on a starved machine
 

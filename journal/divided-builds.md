@@ -80,6 +80,35 @@ A server of two cores has one worker, and at this size much of its time is not i
 **On the same cores one large origin is faster,** as it makes no copies and loads the table once, not three times. Servers are for a table that no origin can hold.
 ZGC was tried because origins build under it. It showed no gain, so servers keep G1. The gain of letting one share try the delta was not measured by itself.
 
+## What does not divide
+
+`--threads` shows the servers' busy cores in each second, and their threads' processor time. This is a second rewrite of 3 million rows, in one run on an idle machine, before the change below. Times are in seconds.
+
+| | 3 servers | 12 servers | Why |
+|---|---|---|---|
+| Accepted | 24.9 | 14.2 | |
+| The upload | About 8 | 6.5 | The uploaders parse for 50 s of processor on their 8 cores, however many servers there are. Twelve servers keep only 3 to 7 of their 24 cores busy meanwhile |
+| Pinning the live table, and sealing | Not taken | 0.9 | Every share waits for the slowest, several times over |
+| The optimising compiler, in processor time | 19 | 44 | Each server compiles the same code. In the first build that was 51 and 91, and more than any other thread |
+| The tables' loops and their short tasks | 11 | 22 | A profile is flat: reports, timers and loading, in code that is not yet compiled |
+| Building, loading, and hashing chunks | 45 | 49 | This is the part that divides |
+
+So the upload alone is a quarter of three servers' time, and a third would leave 2 s for everything else. The compiler's time is fixed for each process, so it should count for little at gigabytes to a server. That was not measured.
+
+| Tried, on four servers and a million rows, with shared cores | The compiler's seconds in three builds | Kept? |
+|---|---|---|
+| Nothing | 35, 30, 23 | |
+| A relay's limits on inlining and on compiling loops | 21, 15, 10 | Yes. All the servers' processor time fell from 237 s to 186, with the uploaders' at 89 and 87 |
+| Less inlining, and no speculation | 25, 15, 7 | No better |
+| The limits, with a worker on every core | 16, 12, 6 | No. The whole machine was faster in that run, and beside the upload's time the build was not |
+| That, with the compiler at nice 10 | 13, 12, 7 | No gain showed |
+| That worker, with a host's start-up cache | 13, 13, 7 | No gain showed |
+
+Each is one run. On the idle machine the limits took three servers' first build from 36 s, in one run, to 24 to 27 in the two quiet ones of [three](../docs/benchmarks.md#table-servers). **Twelve gained no time:** 17 to 18 s against 18, and 17 against 15 for the rewrite.
+So the ratio got worse, and is now 0.7. With the uploaders cut to a quarter too, on 2 cores, three servers took 43.6 and 37.4 s in one run. Against that, twelve take 0.41 and 0.46.
+
+**A third is still missed.** It would need the upload to overlap the build, which needs rows in the order of their partitions, and servers that start with compiled code.
+
 ## At full size
 
 A billion rows in 401 GB went onto 48 servers in three regions, 70 ms apart, from eight uploaders.

@@ -64,11 +64,25 @@ A wrong guess: that the rollout could lose patience after the same ten minutes i
 
 | Fault | Cause | Mended by | The other way |
 |---|---|---|---|
-| A build whose hosts a liveness probe stops would be fed the whole fleet | A clean stop took the host off the roster, and its permit with it | It stays listed while it has a permit. That lapses after ten silent minutes, or at the third restart | Freeing the place and counting a strike at once. A deploy would then halt a good rollout within seconds |
+| A build whose hosts a liveness probe stops would be fed the whole fleet | A clean stop took the host off the roster, and its permit with it | It stays listed while it has a permit. That lapses after ten silent minutes | Freeing the place and counting a strike at once. A deploy would then halt a good rollout within seconds |
 | A stuck host drained for a chain that overflowed in its replay | Only the origins know how large a version is now | Their answer for shard digests now has the size, and the host asks first. With no answer it tries, as before | Its own growth since that position, which is wrong for changes that replace the other version's rows |
 | A host with under about 1.4 tables of room never adopted | With no way back, it needed the cautious estimate to fit | A table of another history stands still, so a checkpoint at its very position is a way back that needs no log | Trusting a closer forecast, with no way back |
 
 Strikes were counted by the leader's decisions. Five hosts that a deploy replaced within 15 s would have been three strikes, ten minutes later. Now all permits that were out at a strike count with it.
+
+## A host that keeps restarting
+
+At first a third restart ended its permit, so that a build which a liveness probe kills would collect three strikes. That put an exception into the promise: the host was still away, and another took its place.
+
+| Option | Why, or why not |
+|---|---|
+| Free the place ten minutes after it was given | The same exception in other words |
+| Keep the place, and count a strike at every third restart | One sick host would halt a rollout that 4,999 have loaded |
+| Keep the place, and never halt | A bad build's hosts would restart until an operator came |
+| **Keep the place. Halt once hosts wait and all who are away for this rollout keep restarting** | Chosen. A host that is heard is counted, with no exception |
+
+One such host halts a rollout only if no drained host has returned with the version, as nobody must then drain again to go back. A bad build now costs a pool its places once, where it cost them three times.
+The price is that one sick host holds up the drains of a pool with one place, as one that hangs always did. `check` names it. Its restarts no longer count as progress, so the waves wait for 20 minutes at most.
 
 ## Left
 

@@ -69,7 +69,7 @@ A build that lacks one of a row's changes and holds a later one takes them out o
 
 ## Measured
 
-[Ten million tags in one second](../docs/benchmarks.md#expiry) added 100 to 145 B/s to the stream. The slowest change rose from about 20 ms to about 50 in the first 20 s, and fell back while sweeps went on.
+[Ten million tags in one second](benchmarks-0.4.md#expiry) added 100 to 145 B/s to the stream. The slowest change rose from about 20 ms to about 50 in the first 20 s, and fell back while sweeps went on.
 Our guess is code that runs for the first time. It was not profiled.
 
 In `ExpiryWeekNightsTest` a table's memory rose by 4 to 7% from the second day to the seventh. [That is free cells, and levels off](soak.md#the-simulated-week).

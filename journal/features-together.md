@@ -38,6 +38,16 @@ Of those six, `failed-refresh-adds-no-staleness` and `restarted-agent-hides-old-
 
 The adapter's flags would hide a wrong refusal, so it is only for these. For most, the refusal was told from the step at which the script gave up, and not from its message.
 
+On the release's product code (15f97712), 419 of the 421 held, with the adapter and [a patch](../known-issues/earlier/adapted.patch) for five of those six. Both have had a second reading.
+Adapting `failed-refresh-adds-no-staleness` showed that [its bug had come back](bugs/failing-refresh-added-no-staleness.md#it-came-back-with-draining), so our guess above was wrong. These two failed:
+
+| Script | Result |
+|---|---|
+| `crowd-starves-cold-relays` | 97 of 2,000 were fed, on busy cores. It is a known issue |
+| `healed-region-fetches-table-several-times` | Three versions crossed 1.9, 1.0 and 2.0 times. To see whether that was new, it ran once more on each release: 1.0 each time on this one, and 1.8, 1.0 and 1.0 on 0.4.1. It is not traced |
+
+The check of clients' records held three times on that code: with TLS, power cuts and a standby (seed 501), on table servers (502), and through a roll from 0.4.1 (503). That is 319,135 reads and 349 faults.
+
 | Step | Scripts |
 |---|---|
 | A ticket | `vetoed-build-wipes-counters-of-next-build`, `rollback-with-a-used-id-ignores-its-target`, `host-serves-dropped-table-for-good`, `agent-on-empty-disk-serves-dropped-table`, `await-position-passes-on-dropped-table`, `dropped-table-stops-removal-of-others`, `drop-during-large-write-leaves-its-rows`, `relay-keeps-snapshot-of-dropped-table` (two cases), `restart-on-lost-rollback-stays-unready`, `drop-under-load-stops-writes-of-other-tables`, `dropped-tables-exhaust-origin-heap`, `rollback-leads-through-the-undone-version`, `chain-through-rolled-back-version`, `lagging-origin-calls-its-own-table-another-cluster` |

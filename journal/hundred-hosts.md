@@ -1,7 +1,7 @@
 # 10 GB on 100 hosts
 
 [The question](harder-target.md#questions-for-more-machines) was whether the swarm and the origins keep their times. The swarm is about as quick as with 20 hosts, but every refresh misses its target.
-[The benchmarks](../docs/benchmarks.md#a-table-of-10-gb) have the totals. This was one run of 74d89b33, on 344 cores for 25 minutes.
+[The benchmarks](benchmarks-0.4.md#a-table-of-10-gb) have the totals. This was one run of 74d89b33, on 344 cores for 25 minutes.
 
 ```sh
 ROWS=10000000 benchmarks/machine.sh driver --subscribers 100 --may-lose 1 --subscriber-mbit 200 --patience 8m --script \

@@ -40,7 +40,7 @@ That is one reason why [commits are paced](pace-of-commits.md) unless a host ask
 
 ## The harder target's host
 
-[Benchmarks](../docs/benchmarks.md#a-host-of-slices-in-050) has the runs. With `caps` sliced, the stream fell from 846 KB/s to 111, and with `caps` whole from 844 to 202. The targets are 100 and 200.
+[Benchmarks](../docs/benchmarks.md#a-host-of-slices) has later runs. With `caps` sliced, the stream fell from 846 KB/s to 111, and with `caps` whole from 844 to 202. The targets are 100 and 200.
 The runs also had this release's shared frames and paced commits. By the table above, excerpts alone cut the large table's bytes to between a ninth and an eleventh.
 
 **What stands in the way.** By that table, a slice's own changes and proofs come to 78 to 96 KB/s at 20,000 changes a second. The rest is ticks, frames and TLS for ten tables, and was not broken down.

@@ -5,7 +5,7 @@
 After [the first round of work](build-cost.md), three things still grew with the log or cost too much. A rollback after four hours at 20,000 changes a second would have taken 20 minutes.
 A build of one row unpacked every batch since its cut, which made 9 s for an hour. And a rewrite cost an origin only a quarter less processor than in 0.4.1, where half was asked. No run had reached a billion changes.
 
-[Benchmarks](../docs/benchmarks.md#a-long-log-in-050) has the results. Figures on this page are single runs on four cores of a busy machine unless they say otherwise, so only their ratios count.
+The benchmarks have the results, for [builds](../docs/benchmarks.md#builds) and for [a long log](../docs/benchmarks.md#a-long-log). Figures on this page are single runs on four cores of a busy machine unless they say otherwise, so only their ratios count.
 
 ## A late rollback
 
@@ -21,8 +21,11 @@ But on two cores that also took 20,000 changes a second, it took 29 s where a ro
 So a rollback's chain now starts from the copy itself. That is the one change to the replicated state, and it waits for `release-5`. If the copy is let go before the commit, the same empty delta follows the version's own chain.
 
 **That gained less than expected.** On the same two cores, 16 million changes late, the rollback was accepted after 21 s and served after 33, against 3 and 11 with no log. 0.4.1 took 55 and 114.
-A profile at a fifth of the size shows no time in the log. It goes to the compiler, and to a delta back from the live table that is tried before the commit and then given up.
-Our reading is that the log has made the two versions more alike, so the verdict comes late. That is at most one pass over the rows, however late the rollback is. Committing first and adding the delta later would end the wait.
+
+A profile showed no time in the log. Of the origin's 43 s of processor, on one core, 13 went to a delta back from the live table, which was written to its end and then dropped. The compiler took 11 more.
+A delta pays up to two thirds of its chain, but was given up early only at 1.2 times that. The log had made a quarter of the two versions' tags alike, which put this delta between the two.
+The margin now shrinks as partitions add up (`DeltaPass.margin`), so the waste is at most 1.6 partitions divided by the excess. With that change alone, the same rollback was accepted after 2.6 s and served after 8.6, against 3.7 and 10.8 with no log.
+A delta that does pay still costs a pass over the rows before the commit. Committing first and adding it later would end that wait, and was not built.
 
 Hosts replay the log since the copy, so it is made after one change for each row, and no longer two. The price is paid whether or not anyone rolls back.
 A roll of four million rows over eight million changes took about 17 s on two quiet threads. By that, a table at 20,000 changes a second costs one origin about a tenth of a core, and each origin's disk 5 MB/s. That is under half of what the live version's snapshots write.
@@ -79,19 +82,32 @@ An origin now spends 12.5 s on a million rows of 1 KB, against a floor of about 
 A change costs about 3 µs to roll, of which the spill's zstd is 0.7. Leaving it uncompressed would write 380 GB for 48 hours of log.
 **The command now costs more than the origin,** at 15 s a million rows, and was not worked on. A snapshot that is cut from memory costs 4.5 s a million, as it still spells every row.
 
-## Misses that were measured and not worked on
+## A build of 100,000 changed rows
 
-- **100,000 changed rows take 5.7 to 6.5 s until hosts serve them,** as in 0.4.1, against a target of 3. In the middle run the upload took 1.1 s, the build 1.5, the origins' staging 0.7, the command's start and short steps 1.1, and the hosts and their reports 1.4.
-  The building origin spent 22 s of processor on that, its first such build. How much of it is the compiler was not measured.
-- **An empty origin copies 27 to 42 MB/s across 70 ms.** The copy of 150 MB lasts only seconds, in a new process that also replays, behind a proxy in Python. With no delay it reached 48 to 63, so distance is not the main limit.
-  0.4.1's log in those runs was 50 MB, which Raft's own journal probably supplied twice, at 22 and 26 MB/s. Its third run copied at 2.2.
+It took 5.9 s until hosts served it, against a target of 3. We profiled three such builds in a row on one origin with 500,000 rows. Samples are of 5 ms, from the third.
+
+| Where | Before | After | What was tried |
+|---|---|---|---|
+| Recording which tags the build changed | 465 | 135 | It put both rows into hash maps. It now walks their sorted tags once |
+| Keeping both rows for the staged digest's check | 214 | 188 | Nothing. Most is zstd, on all workers |
+| The whole pass over the rows | 942 | 547 | |
+| The command's hash of each line | 47 of 1,025 | Not profiled again | It is skipped where the origin has sent no prints |
+| The command's upload, in seconds | 1.5, 1.5, 1.8 | 1.5, 1.2, 1.4 | **Not kept:** a start-up cache that was trained on the very same file. One trained on 3,000 rows gave 1.3, 1.8 and 2.0, and both used more processor in most runs |
+
+On three busy cores the pass went from 4.9, 4.2 and 5.2 s to 3.7, 2.7 and 3.0. **The whole was not timed again on an idle machine, and the target stays missed.**
+Before the change it had taken 1.1 s to upload, 1.5 to build, 0.7 for the origins' staging, 1.1 for the command's start and short steps, and 1.4 for the hosts and their reports. So even a free pass would leave 4.3 s.
+These run one after another. The command is always cold, hosts stage only once the origins have, and their share of the processor starts at a quarter of a core. Reaching 3 s needs those stages to overlap.
+
+Our one try at ten million rows ran a fleet of each release on one machine, to take turns at the timed steps. Their first tables took 145 and 141 s side by side, and it ran out of time before any small build was timed.
+
+The emptied origin's copy has [its own page](old-log.md#why-real-processes-did-not-fill-the-link).
 
 ## The long runs
 
 | Run | Result |
 |---|---|
-| 80 GB of log, as 80 million deletes with keys of 1 KB, before any change on this page | A build from the held cut passed, and so did a rollback. Each took 9 minutes on shared cores. 0.4.1 failed both |
-| `benchmarks/long_log.py billion`: 1,010,000,000 changes to 100,000 rows, in 683 MB | A host's rows matched their arithmetic after a restart, a rollback, a build from the cut at 0, and a backup and restore. The rollback took 20 s, as the roll was 86 million changes behind the flood. The build took 318 s |
-| Three origins under single-change writes and 10,000 changes a second, on the final code | The leader was frozen twice and killed twice, the rolling origin lost its disk twice, and all were killed once. A rollback with that origin down gave the same rows as the first build rolled through all 3 million changes |
+| 80 GB of log, as 80 million deletes with keys of 1 KB (93f454c0d) | A build from the held cut passed in 221 s on two workers, and a rollback in 2 s. Before the rolled copy, each took 9 minutes on shared cores. 0.4.1 failed both |
+| `benchmarks/long_log.py billion`: 1,010,000,000 changes to 100,000 rows (93f454c0d) | A host's rows matched their arithmetic after a restart, a rollback, a build from the cut at 0, and a backup and restore. The rollback took 2.0 s, and the build 149 s on eight shared cores |
+| Three origins under single-change writes and 10,000 changes a second, before those changes too | The leader was frozen twice and killed twice, the rolling origin lost its disk twice, and all were killed once. A rollback with that origin down gave the same rows as the first build rolled through all 3 million changes |
 
-The billion ran with the index and the first form of the roll, before builds were divided by group and before `KeyRuns`, and with the parallel collector to save time. It should be run again. 48 hours at 20,000 a second are 3.5 billion changes and 350 GB, which nothing has run. By the rig's 3 µs, a build over them takes 25 minutes on eight cores, and 150 GB of scratch.
+The first two ran before the changes to the delta's margin, the record of edits and the far copy. Their floods shared three cores for an hour, and their origins were stopped for 26 minutes before the builds. 48 hours at 20,000 a second are 3.5 billion changes and 350 GB, which nothing has run. By the rig's 3 µs, a build over them takes 25 minutes on eight cores, and 150 GB of scratch.

@@ -82,7 +82,7 @@ So an entry still costs **about 0.55 ms at the leader and 0.32 at a follower**, 
 
 ## Results
 
-Three runs of each in turn on the large machine, with the script of [the benchmarks](../docs/benchmarks.md#beside-030-valkey-and-kafka). Times are ms in the worst second. Every check passed.
+Three runs of each in turn on the large machine, with the script of [the benchmarks](benchmarks-0.4.md#beside-030-valkey-and-kafka). Times are ms in the worst second. Every check passed.
 **The machine's host was busy in the first two rounds:** its cores waited 499, 49 and 1 s in all during the runs of 0.4.1 and Valkey, and 406, 123 and 11 s during the new ones.
 
 | | Target | 0.4.1 | Now | Now, at 1 ms | Valkey |

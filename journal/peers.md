@@ -9,7 +9,7 @@ When healthy, Valkey is twice as fresh, and Kafka 1.2 times. Nothing here says h
 
 ## Release 0.4.0
 
-The summary above is of 0.1. [The manual](../docs/benchmarks.md#beside-030-valkey-and-kafka) has commit ddaf1035 beside both peers, with 16 readers on one machine. Kafka had the settings that were chosen below for one machine and 300 readers.
+The summary above is of 0.1. [The page of 0.4.0](benchmarks-0.4.md#beside-030-valkey-and-kafka) has commit ddaf1035 beside both peers, with 16 readers on one machine. Kafka had the settings that were chosen below for one machine and 300 readers.
 A shorter tick might suit 16 better, and was not tried. Two runs were flawed, and are reported with the others:
 
 - Valkey's first began 10 s late on a busy host, which used up its warm-up. We had left it only 7 s to load.

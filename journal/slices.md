@@ -65,4 +65,4 @@ The probe also has one change under way at a time, so any round over 50 ms delay
 ## With an open-loop probe
 
 Each change is now sent when it is due. In two runs at 20 million rows, the quiet table's worst change in the publish took 78 and 120 ms. The host was also less crowded, so the runs do not separate the two causes.
-At 200 million, at caa8a3a7, it took 203 ms: [a miss](../docs/benchmarks.md#slices). The cores waited 1,432 s for their host in that run of 390 s, so part of it may be the machine's. That was not shown.
+At 200 million, at caa8a3a7, it took 203 ms: [a miss](benchmarks-0.4.md#slices). The cores waited 1,432 s for their host in that run of 390 s, so part of it may be the machine's. That was not shown.

@@ -75,3 +75,9 @@ The growth was free cells. We gave the store alone the writes of `ExpiryWeekNigh
 
 Each size of cell keeps its highest use so far, until about a slab's worth is free. Chance sets new highs ever more seldom. That is bounded by the number of sizes, and not by the table or by time,
 so it shows only in a table this small. We had suspected tombstones and the names of old counters. Nothing was changed.
+
+## An hour on 0.5.0
+
+The first try stopped in its second round, as the rig dropped tables without a ticket. With that mended, seed 21 passed on 73fdf7ce, on two cores with `--fair-shares` and `--rate 9`.
+It had 83 rounds and 150 faults. None of 192,999 changes was lost, none of 326,337 reads was wrong, and every series was flat. The origin's memory went 423, 769, 806 and 807 MiB by quarter.
+That commit is from before the origins' new admission of hosts.

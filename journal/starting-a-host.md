@@ -1,8 +1,8 @@
 # Starting a host
 
-**A restart of 10 million rows on four cores takes 7.0 to 9.4 s at the worst time of day, where 0.4.1 took 11.9 to 18.6, and 5.1 to 6.1 s straight after a checkpoint.** The aim of 12 s after a crash is met.
-The aims of 5 s for a planned reboot and half of Hollow's time are met for small rows, and missed for rows of 1 KB. A cold host took 1.14 times the wire bound in a rollout, but 1.2 to 2.0 at the worst time of day, where 1.15 is the aim.
-[The benchmarks](../docs/benchmarks.md#a-hosts-starts-in-050) have every figure. The sections below are in the order of the work.
+**A restart of 10 million rows on four cores takes 6.8 to 9.5 s at the worst time of day, where 0.4.1 took 11.9 to 18.6, and 4.7 to 7.9 s straight after a checkpoint.** The aim of 12 s after a crash is met.
+The aim of 5 s for a planned reboot is missed for rows of 1 KB. A cold host takes 1.14 times the wire bound in a rollout, but 1.24 to 1.34 at the worst time of day, where 1.15 is the aim.
+[The benchmarks](../docs/benchmarks.md#a-host) have the release's figures. The sections below are in the order of the work.
 
 ## The problem
 
@@ -158,13 +158,43 @@ A second reader found that the first version also gave way to another program th
 
 An eighth of a table of 42 MB downloaded 5 MB, and of 4 GB as text 120 MB of about 1,000. Chunks already ended with each sixteenth of a table, so nothing was changed.
 
+## The link, second by second
+
+Cold hosts still took 1.5 to 2.0 times their wire bound, with a third of their cores idle. So we recorded the link and the processor for each second of a start (`starts.py --trace`), and profiled every thread.
+
+| Found | Change | Gain |
+|---|---|---|
+| At 1 Gbit/s the link ran at 100 to 120 MB/s, and then at 9 to 36 for the last 3 s. By the code, a pass took only an eighth of the table's size in log, and the next one fetched nothing until the load had ended | A first load's pass may take a third | The slow tail is gone from the trace. Two hosts took 25.1 to 26.7 s, against 29.2 and 29.3 on the same day with the old flags and more cores for their origin |
+| Seven `CompileCommand` patterns lowered the thresholds of some packages. The JVM matched names against them for 1.2 to 1.5 core-seconds of a start, and its first compiler did twice the work | The JVM's own thresholds for all code, which are about what those packages had | A late restart of 2 million rows took 14.4 and 14.8 core-seconds against 17.0 and 18.2, in turn. At rest, two hosts of each kind side by side used the same processor time over seven minutes |
+| Small rows made 890 bytes of garbage each. Over a third was entries that were made only to be read, and arrays that grew by doubling | Neither is made | An agent's collector took 1.9 to 2.0 core-seconds. It had taken 5.5 with a longer log, so this was not timed by itself |
+
+Together they took that restart from 8.7 to 9.9 s to 6.3 to 7.0, three times in turn on two busy cores. **At 10 million rows on four cores no gain shows in a restart:** agents took 9.3 and 9.5 s, against 8.6 to 9.4 on another day with 6% less log.
+Compiling is a fixed cost, so it counts for less there.
+
+The benchmark was wrong in two ways, and part of the lower figures comes from mending it. It gave the table of small rows 1.6 million changes, where an origin cuts a snapshot at one million.
+And its fresh checkpoint could have up to 0.8 million changes after it. A virtual machine's first touch of its memory also seems to have doubled some restarts, so all memory was touched before the last runs.
+
+| Failed or rejected | Why |
+|---|---|
+| Reading an image's chunk from end to end before its rows are walked, to spare cache misses | 208 to 294 ms for 2 million rows, against 284 |
+| No compiling from the start-up cache's profiles, or more code in the first compiler's quick tier | Within the noise, in two runs each |
+| A checkpoint at a clean stop | Not built. Writing one takes about 10 core-seconds and a sync, and replaying takes 6 to 9 |
+| Writing only the changed rows at a clean stop | Not built. It would write perhaps a tenth of the table and leave nothing to replay, so it is the way to 5 s. But it is a new stored format, which must also carry deletions and keep erasure's promise |
+| The guess that the stream's delay throttles a cold host's download | On slow links the throttle acted, and the link stayed full. One run with small rows fell to 17 MB/s of 24 while its origin was due to cut a snapshot. That was not traced |
+
+**Runs that gave no figures.** Every run of 0.4.1, and one of this release, passed the benchmark's limit of 125 or 100 s. The script then hung, and their output was lost.
+Run again alone, with its origin on two cores as there, the rollout's table took 149 s and 115 s in all, mostly before the timed start. Every host became ready and met the digest.
+So the limit was probably too short, though the lost logs cannot show that. The script now ends such a table and prints the others.
+
+**A cold slice after a burst still misses.** An eighth of 4 million rows took 14.0 s on one core, against 8.4 on a fresh snapshot, where 1.5 times is the aim.
+The burst writes three times the allowed log in 25 s, and the host starts before the origin has cut another snapshot. It was bound by its core, which replayed about 700,000 changes of its own in cold code.
+
 ## What stands in the way
 
-- **A planned reboot is bound by the processor,** as above. A checkpoint at the stop would make each one fresh, but would keep the host away as long.
-- **At 1 Gbit/s a cold host is bound by it too.** It spent 70 to 84 core-seconds, so four cores need all of the wire's 20 s: 35 to 46 on rows and the log, 13 to 17 on moving chunks, and 12.5 on compiling. They were 63% busy, and the idle time was not traced.
-  Its origin had three cores for two hosts, 20,000 changes a second and the next snapshot.
-- **The target leaves little room at the worst time of day.** The log is up to 6% of the snapshot, packets' headers add 4.5%, and the JVM's start is a second. That is 1.16 for a download of 20 s, and 1.11 for one of 192.
+- **A planned reboot is bound by the processor.** With 4.6 million changes an embedded host spends 15 core-seconds on the table, 2.5 on the disk and 10 on compiling, and four cores give 20 in 5 s. With no changes those are 5.6, 2.8 and 6.2.
+- **An agent's table takes 4 to 8 core-seconds more.** Its shared file gets small pages, which the kernel then copies into huge ones. That is the likely cause, and was not measured alone.
+- **The cold target leaves no room for a download of 20 s.** The log adds 1.1 s, packets' headers 1.0 and the JVM's start 1.4, which makes 1.18. For the target's 192 s the same sum is 1.11.
+  The other 1.7 to 3.3 s are seconds in which the link ran at 84 to 110 MB/s. The origin had four cores for two hosts and 20,000 changes a second, and its window opens only when a host's busy thread confirms a block.
 - **A small table's log is not held to a sixteenth,** as no snapshot is cut for under a million changes. Past that, the log still grows while the cut is made.
-- **Small rows make about 800 bytes of garbage each as they load.** An agent's heap of 192 MB then took 2.7 to 3.6 core-seconds to collect, against 0.4 in a heap of 1 GB.
 - **A disk that is not cached** adds its time: 2.6 s at 1 GB/s, mostly beside the computing. It was not measured.
 - **A snapshot's lists of names** are a quarter of the work on its rows. One list for a snapshot would need a new format on the wire.

@@ -179,12 +179,12 @@ On four shared cores, with four servers, 300,000 rows and 2,000 changes a second
 Other work took up to half of those cores in both runs, so the large figures settle nothing. A writer waits for each answer, and falls behind once one takes over 40 ms: in the second run, the one writer that was examined had no single write over 0.4 s.
 All 366,920 increments of the first run were counted once. An earlier try with 1.5 million rows, six servers and 8,000 changes a second saturated the cores, mostly with compiling, and was stopped once the table was placed.
 
+On an idle machine [no write took over 105 ms](../docs/benchmarks.md#table-servers) while a table was placed, or a server was killed, frozen or emptied. The other steps were not timed there.
+
 | Check | Result |
 |---|---|
 | `python3 -m audit --placed`, once each, with 4 to 8 faults on four cores | `mixed`, `disks` and `tables` pass |
-| The same, `erasure` | It fails. A feed's `set_tags` came 1.4 s after its key's erasure, while hosts were over a second behind, and never showed. That fits [the rule for a feed's backlog](../docs/reference/erasure.md#a-feeds-backlog), which this scenario's model lacks. The record does not show that it was set aside, so that is not proved |
-| The same, `calm` | Its promises held, but three planted faults were missed, in the run whose export took 140 s. It was not run again |
-| The other scenarios | Not run on placed tables |
+| The same, `erasure` and `calm` | The first failed, and the second missed three planted faults. See [the later runs](audit-on-table-servers.md) |
 | `rig sim --tables --placing --slices --chains` | Four seeds pass |
 | A build in two parts, while a server joined and another was removed | Every row was right, an erased one too |
 

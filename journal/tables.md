@@ -46,7 +46,7 @@ One group won on both counts.
 An entry over 384 KiB is cut into Raft entries of 128 KiB. A fixed 1.5 MiB in flight would be a second of queue on links of 25 Mbit/s, so the window follows the time to commit.
 In the simulator on such links, 15 MB now cost no election, where they cost two, and another table waits under 0.5 s.
 
-[The benchmarks](../docs/benchmarks.md#several-tables) have a quiet table beside imports, a flood and a rewrite. Two runs of three kept 100 ms under each load.
+[The benchmarks](benchmarks-0.4.md#several-tables) have a quiet table beside imports, a flood and a rewrite. Two runs of three kept 100 ms under each load.
 The third reached 104 and 213 ms, and we did not find out why. A forwarded write is still encoded and decoded on Raft's loop, and all tables share the journal's syncs.
 
 What remains of the three known issues on large writes:

@@ -39,6 +39,8 @@ def main() -> int:
             parser.error(f"{folder} has an earlier run")
         if "rewind" in options.origin and options.retention != Options.retention:
             parser.error("after a rewind the log is read from its start, so it needs the default retention")
+        if options.has_fault("power") and options.has_fault("full"):
+            parser.error("a disk either loses power or fills")
         subprocess.run([flags.home / "bin/tidemark", "--version"], check=True)  # It builds, if need be.
         subprocess.run([*UNSHARE, *sys.orig_argv], env=os.environ | {"CHAOS_UNSHARED": "1"})
     held = check_record(folder) and (not flags.plant or catches_plants(folder))

@@ -8,12 +8,12 @@ import time
 from random import Random
 
 from ..record import now
+from ..support import until
 from .fleet import Fleet
 from .node import Node
 from .members import change_members, exit_of
 from .network import Flow, blocked
 from .options import DRAIN_NOTICE_SECONDS
-from .run import until
 
 DATA = "ip length > 64"  # Bare acknowledgements pass, so that the other direction goes on.
 VERDICTS = {
@@ -111,6 +111,8 @@ class Nemesis:
             time.sleep(seconds)
         elif fault == "full":
             self._fill_disk(node, seconds)
+        elif fault in ("power", "powerall"):
+            self._cut_power(nodes, seconds)
         elif fault == "rewind":
             self._rewind(nodes)
         else:
@@ -138,6 +140,20 @@ class Nemesis:
             time.sleep(4)
         subprocess.run(["mount", "-o", "remount,size=1500m", disk], check=True)
 
+    def _cut_power(self, nodes: list[Node], seconds: float) -> None:
+        """They stop at one instant, close no connection, and lose what they had not synced."""
+        disks = [node.disk for node in nodes if node.disk]
+        with blocked(self._flows("cut", nodes) + self._flows("noreply", nodes)):
+            _signal(nodes, signal.SIGSTOP)
+            for disk in disks:
+                disk.cut_power()
+            for node, disk in zip(nodes, disks, strict=True):
+                node.kill()
+                assert disk.restore_power(), "the cut lost nothing"
+            time.sleep(seconds * self.dice.choice([0, 0.3, 1]))
+        for node in nodes:
+            node.start()
+
     def _copy_disks(self, nodes: list[Node]) -> None:
         _signal(nodes, signal.SIGSTOP)
         time.sleep(0.2)
@@ -158,7 +174,7 @@ class Nemesis:
         for each in nodes:
             each.kill()
         if fault == "wipe":
-            shutil.rmtree(node.dir, ignore_errors=True)
+            node.wipe()
         if fault == "old":
             node.return_to_old_disk()
         if node in self.fleet.sliced and (fault == "reslice" or dice.random() < 0.15):

@@ -7,8 +7,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from ..record import now
+from ..support import parsed, until
 from .node import TIGHT, Node
-from .run import Run, parsed, until
+from .run import Run
 
 
 class Fleet:

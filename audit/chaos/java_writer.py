@@ -5,8 +5,8 @@ import subprocess
 import threading
 
 from ..model import Change
+from ..support import parsed, until
 from .fleet import Fleet
-from .run import parsed, until
 from .writers import Sender
 
 

@@ -17,13 +17,14 @@ from typing import Any
 
 from ..record import now
 from . import network, readers, writers
+from ..support import until
 from .attached import read_attached
 from .faults import Nemesis, adopt
 from .fleet import Fleet
 from .node import CAPPED, FIRST_PORT, mount_tmpfs
 from .java_writer import write_in_java
 from .pipeline import Pipeline, export_placed
-from .run import Run, Stage, until
+from .run import Run, Stage
 from .standby import Standby
 from .tail import Tail
 from .watchers import watch
@@ -122,7 +123,7 @@ def _start(fleet: Fleet) -> "subprocess.Popen[bytes]":
         words = ["--dir", folder / f"crowd/{i}", "--name", f"c{i}", "--origin", fleet.urls()]
         words += ["--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 1}"]
         words += ["--table", ["default", "default:0/2", "default:1/2", "default:1/4"][i % 4]]
-        env, nowhere = run.env | {"TIDEMARK_JAVA_OPTS": SMALL_JVM}, subprocess.DEVNULL
+        env, nowhere = run.env | run.credentials(f"c{i}") | {"TIDEMARK_JAVA_OPTS": SMALL_JVM}, subprocess.DEVNULL
         run.spawn([run.tidemark(), "subscriber", *words], stdout=nowhere, stderr=nowhere, env=env)
         time.sleep(0.3)
     if run.options.narrow:
@@ -227,6 +228,9 @@ def _finish(fleet: Fleet, standby: Standby | None) -> None:
 
 def play(run: Run) -> None:
     fleet, options, fork = Fleet(run), run.options, multiprocessing.get_context("fork")
+    if options.tls:
+        holders = [f"{node.name}={'subscriber' if node in fleet.hosts else node.role}" for node in fleet.nodes]
+        run.make_credentials(["origin", *holders, *(f"c{i}=subscriber" for i in range(options.crowd))])
     workers = [fork.Process(target=_work, name=name, args=(run, name, jobs)) for name, jobs in _clients(fleet).items()]
     for worker in workers:
         worker.start()

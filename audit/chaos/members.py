@@ -1,12 +1,11 @@
 """Adds, removes or moves an origin, while other faults go on."""
 
-import shutil
 import subprocess
 import time
 from random import Random
 
+from ..support import until
 from .fleet import Fleet
-from .run import until
 
 
 def exit_of(process: "subprocess.Popen[bytes]") -> int | None:
@@ -38,9 +37,9 @@ def change_members(fleet: Fleet, dice: Random, move: bool) -> None:
             gone = dice.choice(origins)
             gone.kill()
             gone.member.value = 0
-            new.name, new.dir = gone.name, gone.dir
+            new.name, new.dir, new.disk = gone.name, gone.dir, gone.disk
             if dice.random() < 0.5:
-                shutil.rmtree(new.dir)
+                new.wipe()
         new.start()
         _order(fleet, "add", f"{new.name}={new.address}")
         new.member.value, new.busy = 1, False

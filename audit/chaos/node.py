@@ -1,16 +1,18 @@
 """One node: its process, its disk, and requests to it."""
 
-import http.client
 import json
 import multiprocessing
 import shutil
 import subprocess
 import threading
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from ..disks import Disk
+from ..support import parsed
 from .options import DRAIN_NOTICE_SECONDS
-from .run import JVM, parsed, shared
+from .run import JVM, shared
 
 if TYPE_CHECKING:
     from .fleet import Fleet
@@ -30,6 +32,7 @@ class Node:
         self.dir = self.run.folder / name / "data"
         self.share = self.run.folder / "shm" / name if name in ("s2", "s3") else None
         self.process: subprocess.Popen[bytes] | None = None
+        self.disk: Disk | None = None  # Only in a run with power cuts.
         self.cap = self.run.options.cap << 20 if name in CAPPED else 0
         self.busy = False  # A fault has claimed it.
         self.starts, self.member, self.former = shared(), shared(), shared()
@@ -40,8 +43,12 @@ class Node:
         return f"127.0.0.1:{self.port}"
 
     @property
+    def http(self) -> str:
+        return f"127.0.0.1:{self.port + 2}"
+
+    @property
     def url(self) -> str:
-        return f"http://127.0.0.1:{self.port + 2}"
+        return f"{'https' if self.run.options.tls else 'http'}://{self.http}"
 
     @property
     def old_disk(self) -> Path:
@@ -52,9 +59,7 @@ class Node:
         self.starts.value += 1
         self.former.value = self.role != "java" and bool(options.former) and run.age() < options.upgrade_at
         if not self.dir.parent.exists():
-            self.dir.parent.mkdir()
-            if "full" in options.origin + options.host + options.relay:
-                mount_tmpfs(self.dir.parent)
+            self._make_disk()
         tables = ",".join(table + (f":{i}/{n}" if n > 1 else "") for table, (i, n) in self.slices.items())
         slices = {table: list(part) for table, part in self.slices.items()}
         number = self.starts.value
@@ -68,8 +73,21 @@ class Node:
             how = dict(stdin=subprocess.DEVNULL, stdout=out, stderr=log, group=self.gid, start_new_session=True)
             self.process = run.spawn(self._command(tables), env=self._env(), **how)
 
+    def _make_disk(self) -> None:
+        if self.run.options.has_fault("power"):
+            self.disk = Disk(self.dir.parent)
+            return
+        self.dir.parent.mkdir()
+        if self.run.options.has_fault("full"):
+            mount_tmpfs(self.dir.parent)
+
+    def sync(self) -> None:
+        """So that no later power cut undoes what a fault did to its files."""
+        if self.disk:
+            subprocess.run(["sync", "--file-system", self.disk.folder], check=True)
+
     def _env(self) -> dict[str, str]:
-        env = dict(self.run.env)
+        env = self.run.env | self.run.credentials(self.name)
         if self.role == "origin":
             env["TIDEMARK_JAVA_OPTS"] = JVM + " -Xms256m -Xmx1g -XX:SoftMaxHeapSize=400m"
         if self.run.options.skew and self.name in SKEWS:
@@ -84,7 +102,7 @@ class Node:
             place = [self.name, self.zone, self.address, self.dir]
             return self.run.java("Host", fleet.urls(), relays, *place, self.starts.value, tables, self.cap)
         words: list[object] = [self.run.tidemark(self.former.value), self.role, "--dir", self.dir, "--name", self.name]
-        words += ["--zone", self.zone, "--listen", self.address, "--http", f"127.0.0.1:{self.port + 2}"]
+        words += ["--zone", self.zone, "--listen", self.address, "--http", self.http]
         if self.role == "origin":
             if fleet.members_changed:
                 words += ["--join", fleet.urls(but=self)]
@@ -122,6 +140,11 @@ class Node:
         if self.process:
             self.process.send_signal(number)
 
+    def connection(self, timeout: float) -> HTTPConnection:
+        if self.run.options.tls:
+            return HTTPSConnection(self.http, timeout=timeout, context=self.run.tls)
+        return HTTPConnection(self.http, timeout=timeout)
+
     def call(
         self, line: str, table: str | None = None, body: Any = None, timeout: float = 2, log: str | None = None
     ) -> tuple[int, bytes, Any]:
@@ -132,7 +155,7 @@ class Node:
         pool = _connections.__dict__
         start, connection = pool.pop(str(self.port), (None, None))
         if start != self.starts.value:
-            start, connection = self.starts.value, http.client.HTTPConnection("127.0.0.1", self.port + 2)
+            start, connection = self.starts.value, self.connection(timeout)
         try:
             connection.timeout = timeout
             if connection.sock:
@@ -143,7 +166,7 @@ class Node:
             text = response.read()
             pool[str(self.port)] = start, connection
             return response.status, text, response.headers
-        except (OSError, http.client.HTTPException):
+        except (OSError, HTTPException):
             connection.close()
             return 0, b"", {}
 
@@ -158,6 +181,11 @@ class Node:
 
     def return_to_old_disk(self) -> None:
         _copy(self.old_disk, self.dir)
+        self.sync()
+
+    def wipe(self) -> None:
+        shutil.rmtree(self.dir, ignore_errors=True)
+        self.sync()
 
     def swap_disks(self) -> None:
         swap = self.run.folder / "swap"

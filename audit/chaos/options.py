@@ -18,6 +18,7 @@ class Options:
     seconds: int = 170  # Of faults. Starting and settling take about a minute more.
     seed: int = 1
 
+    # Any role also takes power and powerall, but not in a run with full.
     origin: str = ORIGIN_FAULTS  # Also members, move, full and rewind.
     relay: str = RELAY_FAULTS  # Also full and loseall.
     host: str = HOST_FAULTS  # Also full, lonely and, with --tight, ambush.
@@ -30,6 +31,7 @@ class Options:
     servers: int = 0  # Table servers. With three or more, all tables but `default` are placed.
     place_at: float = 0  # If not 0, the origins hold every table until this second. Then all are placed, `default` too.
     standby: int = 0  # Whether a second cluster follows the tables.
+    tls: int = 0  # Whether every connection has mutual TLS, with a certificate for each node's name.
     retention: str = "48h"
     wave: str = "500ms"
     cap: int = 0  # The memory cap of two hosts, in MiB.
@@ -64,6 +66,9 @@ class Options:
     def most_seconds(self) -> int:
         """An upgrade goes on until its features have been enabled for a turn."""
         return self.seconds + (1200 if self.former else 0)
+
+    def has_fault(self, name: str) -> bool:
+        return name in self.origin + self.relay + self.host + self.server
 
     def has_deadlines(self, table: str) -> bool:
         return table != "ids" or bool(self.ids_deadlines)

@@ -9,10 +9,11 @@ import time
 from random import Random
 
 from ..record import now
+from ..support import parsed, until
 from .fleet import Fleet
 from .job import Job, line_of
 from .model import brief
-from .run import Stage, parsed, until
+from .run import Stage
 from .tail import Tail
 
 VETO_ROWS = 400  # Enough for every slice to hold one.

@@ -7,10 +7,11 @@ from random import Random
 from typing import Any, BinaryIO
 
 from ..record import Event, now
+from ..support import parsed, until
 from .fleet import Fleet
 from .node import Node
 from .model import brief, holds, pack, recorded
-from .run import Stage, lines_of, parsed, until
+from .run import Stage, lines_of
 from .traffic import Traffic
 
 REDIS_ERRORS = {"-LOADING": "not_ready", "-STALE": "stale", "-NOTHELD": "not_held", "-TRYAGAIN": "diverged"}

@@ -3,6 +3,7 @@
 import json
 import multiprocessing
 import os
+import ssl
 import subprocess
 import threading
 import time
@@ -10,13 +11,13 @@ import traceback
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from enum import IntEnum
+from functools import cached_property
 from pathlib import Path
-from typing import Any, TextIO, TypeVar
+from typing import Any, TextIO
 
 from ..record import now
 from .options import Options, has_builds
 
-T = TypeVar("T")
 JVM = "-XX:TieredStopAtLevel=1 -XX:CICompilerCount=1 -Xms96m -Xmx512m"
 
 
@@ -27,23 +28,6 @@ class Stage(IntEnum):
     NO_WRITES = 3
     NO_READS = 4
     OVER = 5
-
-
-def until(condition: Callable[[], T], seconds: float) -> T | None:
-    """The first true value of the condition, or None if there is none in time."""
-    end = now() + seconds
-    while now() < end:
-        if value := condition():
-            return value
-        time.sleep(0.2)
-    return None
-
-
-def parsed(text: bytes) -> Any:
-    try:
-        return json.loads(text)
-    except ValueError:
-        return {}
 
 
 def lines_of(text: bytes) -> list[Any]:
@@ -75,6 +59,21 @@ class Run:
         self._stage = shared()
         self._file: TextIO
         (folder / "record").mkdir(parents=True)
+
+    def make_credentials(self, holders: list[str]) -> None:
+        """From here on, commands and clients have those of `admin`."""
+        subprocess.check_output([self.tidemark(), "credentials", "--out", self.folder / "pki", "admin", *holders])
+        self.env |= self.credentials("admin")
+
+    def credentials(self, holder: str) -> dict[str, str]:
+        return {"TIDEMARK_CREDENTIALS": str(self.folder / "pki" / holder)} if self.options.tls else {}
+
+    @cached_property
+    def tls(self) -> ssl.SSLContext:
+        own = self.folder / "pki/admin"
+        context = ssl.create_default_context(cafile=own / "ca.crt")
+        context.load_cert_chain(own / "tls.crt", own / "tls.key")
+        return context
 
     @property
     def stage(self) -> Stage:

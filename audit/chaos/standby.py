@@ -6,9 +6,10 @@ from functools import partial
 from random import Random
 from typing import Any
 
+from ..support import until
 from .fleet import Fleet
 from .node import Node
-from .run import Stage, lines_of, until
+from .run import Stage, lines_of
 
 EXPIRING_SECONDS = 120  # The two exports have times of their own, so tags that end about now are left out.
 
@@ -18,7 +19,7 @@ class Standby:
         self.fleet, self.run, self.origin = fleet, fleet.run, Node(fleet, "standby", "standby", 38)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         origin, place = self.origin, ["--origin", self.origin.url]
-        own = ["--dir", origin.dir, "--listen", origin.address, "--http", origin.url.removeprefix("http://")]
+        own = ["--dir", origin.dir, "--listen", origin.address, "--http", origin.http]
         self.commands: dict[str, list[object]] = {
             "standby": ["origin", *own, "--await-restore", "--disk-reserve=16MiB", "--wave-interval=500ms"]
         }
@@ -28,7 +29,8 @@ class Standby:
     def _start(self, name: str) -> None:
         with (self.run.folder / f"{name}.log").open("ab") as log:
             words = [self.run.tidemark(), *self.commands[name]]
-            self.processes[name] = self.run.spawn(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            env = self.run.env | self.run.credentials("origin" if name == "standby" else "admin")
+            self.processes[name] = self.run.spawn(words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=env)
 
     def go(self) -> None:
         run, dice = self.run, Random(f"{self.run.options.seed}standby")

@@ -17,7 +17,7 @@ def watch(node: Node, table: str) -> None:
     dice = Random()
     while node.run.stage < Stage.NO_READS:
         time.sleep(0.3)
-        connection = http.client.HTTPConnection("127.0.0.1", node.port + 2, timeout=15)
+        connection = node.connection(15)
         with closing(connection), suppress(OSError, http.client.HTTPException):
             _watch_once(node, table, connection, dice)
 

@@ -7,9 +7,10 @@ from typing import Any
 
 from ..model import Change
 from ..record import now
+from ..support import parsed, until
 from .fleet import Fleet
 from .model import brief_change
-from .run import Stage, parsed, until
+from .run import Stage
 from .tail import Tail
 from .traffic import Traffic, mark
 

@@ -86,10 +86,16 @@ class Log:
         return positions, ways[0]
 
     def _left_of(self, reset: Row, increment: Change, build: Event, version: Event) -> list[Row]:
-        """A dropped counter is the live table's if that had expired while the version was built, and is else reset."""
+        """A dropped counter is the live table's if that had expired by the job's time, and is else reset."""
         name, position = increment["name"], increment["position"]
         live = (self.row(build["base"], position, 0, increment["key"]) or {}).get(name)
         if not live or not live[1] or live[1] > datetime.fromisoformat(version["published"]).timestamp():
+            return [reset]
+        earliest = build["earliest_deadline"] or math.inf
+        # A job that kept a tag judged by no later time. In a whole build, only one that had expired at the stamp counts.
+        on_purpose = earliest <= (live[1] if "--changed-only" in build["flags"] else self.time_at(build["at"]))
+        # With a stamp by offsets, a reset counts only the increments of an open window, and so ends like an expiry.
+        if on_purpose and not any(flag.startswith("--at-offsets") for flag in build["flags"]):
             return [reset]
         answers = [run["answer"] for run in self.events["publish"] if run["id"] == build["id"]]
         built_at = max((answer.get("position", 0) for answer in answers), default=0)

@@ -214,7 +214,10 @@ class Pipeline(Client):
         if self.vetoed_share:  # Every slice has some of these rows.
             vetoed = not sound and self.rng.random() < self.vetoed_share
             edits |= {f"veto{number}": {} if vetoed else None for number in range(64)}
-        self.note("build", id=build, base=base, at=at, rows=edits, flags=flags)
+        earliest = min(
+            (tag[1] for row in (rest | edits).values() if row for tag in row.values() if tag[1]), default=None
+        )
+        self.note("build", id=build, base=base, at=at, rows=edits, flags=flags, earliest_deadline=earliest)
         lines = [line_of(*item) for item in (rest | edits).items() if item[1] is not None or "--changed-only" in flags]
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
         words = ["publish", str(path), f"--table={self.table}", f"--id={build}", "--timeout=30s"]

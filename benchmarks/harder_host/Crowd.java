@@ -1,5 +1,6 @@
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
+import io.tidemark.cli.LogLines;
 import io.tidemark.client.http.HttpDirectory;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
@@ -29,7 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 
 /**
  * Crowd URLS CREDENTIALS FOLDER HOSTS SECONDS TABLE... Loads relay-0 as so many hosts would, each
@@ -40,11 +41,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public class Crowd {
   private static final Map<Long, Queue<Long>> WAITS_BY_POSITION = new ConcurrentHashMap<>();
-  private static final AtomicInteger LINKS_LOST = new AtomicInteger();
+  private static final Map<String, Integer> LINKS_LOST = new ConcurrentHashMap<>();
   private static volatile long fromMillis = Long.MAX_VALUE;
   private static volatile long untilMillis = Long.MAX_VALUE;
 
   public static void main(String[] args) throws Exception {
+    LogLines.install();
     Credentials credentials = Credentials.load(Path.of(args[1]));
     var noDisk = new FileDisk(Files.createTempFile(Path.of(args[2]), "no", "disk"));
     int hosts = Integer.parseInt(args[3]);
@@ -85,10 +87,13 @@ public class Crowd {
     Thread.sleep(untilMillis - fromMillis + 1000);
     List<Long> toMost =
         WAITS_BY_POSITION.values().stream().map(waits -> toMost(waits, hosts)).sorted().toList();
-    long onOneRelay = followers.stream().filter(it -> "relay-0".equals(it.upstream())).count();
     System.out.printf(
-        "%d %d %d%n",
-        LINKS_LOST.get() > 0 ? 0 : onOneRelay, toMost.get(toMost.size() / 2), toMost.getLast());
+        "campaigns reached 99%% in %d ms at the median, and %d at worst; it came from %s; lost links: %s%n",
+        toMost.get(toMost.size() / 2),
+        toMost.getLast(),
+        followers.stream()
+            .collect(Collectors.groupingBy(it -> "" + it.upstream(), Collectors.counting())),
+        LINKS_LOST);
     Runtime.getRuntime().halt(0);
   }
 
@@ -103,8 +108,7 @@ public class Crowd {
 
           @Override
           public void onClose(String reason) {
-            System.err.println(reason);
-            LINKS_LOST.incrementAndGet();
+            LINKS_LOST.merge(reason, 1, Integer::sum);
           }
         };
     Link link = env.network().connect(relay.address(), Plane.STREAM, receiver);

@@ -21,12 +21,13 @@ final class Embedded {
     table.awaitReady(Duration.ofMinutes(10));
     while (true) {
       Status now = table.status();
-      System.out.printf(
+      // In one write, or a line of the log could land inside it.
+      System.out.print(String.format(
           "{\"ready\": true, \"version\": %d, \"position\": %d, \"verified_position\": %d, \"bulk_bytes_received\": %d}%n",
           now.health().version(),
           now.health().position(),
           now.health().verifiedPosition(),
-          now.bulkBytesReceived());
+          now.bulkBytesReceived()));
       Thread.sleep(100);
     }
   }

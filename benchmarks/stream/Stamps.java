@@ -39,7 +39,7 @@ public class Stamps {
           "node/http/ServedLine.channelRead0",
           "origin/writes/WriterQueues.submit",
           "origin/writes/EntryBatcher.propose",
-          "consensus/raft/Follower.onAppend",
+          "consensus/raft/RaftFollower.onAppend",
           "consensus/journal/JournalFiles.append",
           "consensus/journal/JournalFiles.append!",
           "consensus/raft/Progress.onAck",

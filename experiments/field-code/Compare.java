@@ -3,7 +3,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDictTrainer;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Workload;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 import com.github.luben.zstd.Zstd;
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.codec.Encoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -18,3 +18,13 @@ A second reader finds these as strict. That no host drains without a permit is l
 | `DrainStoriesTest.noFaultAtAnyStepTakesMoreHostsAwayThanAllowed` | Adds the download, the return of the permit, and clean stops. It waits for a step and a leader at once | The thirty earlier pairs of a fault and a step remain |
 
 A second reader finds both as strict. No test now has origins that state no size, as those of 0.4.1 do.
+
+## Hosts that keep restarting
+
+`DrainTest.aRolloutHaltsIfAProbeKeepsStoppingDrainedHostsCleanly` required that three hosts be lost before the halt. Where they are started again, it now requires one, which is stricter: the first keeps the only place.
+A second reader agrees.
+
+## The machine's cores in simulated time
+
+The replica tests' `Host` took its cores for staging from the machine. On two cores, four cases of `PreviousVersionTest` and `WhatViewsAreToldTest` ran out of simulated time. It now has the four that it has in CI.
+A second reader accepts that, as CI checks what it did before.

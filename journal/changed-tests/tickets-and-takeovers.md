@@ -23,3 +23,12 @@ One deletion eased a check. `AfterTheWayBackTest` held the only tests of `drops_
 
 On real processes, a restarted `follow` of this release or of 0.4.1 overwrote none of six kinds of a table's own data, also after an upgrade.
 One loss showed: a second copy of a drop's offered `url`, within its ticket's 15 s, dropped a new table of that name. The `url` now names the log (`aLateCopyOfAnOfferedDropSparesANewTableOfThatName`).
+
+## A follower that was left running
+
+`OvertakeTest.aFollowerThatWasLeftRunningBringsNoTableAfterATakeover` failed once in CI. It holds up the follower's download of a table, takes over and publishes, and requires that table's refusal.
+But the follower goes on copying meanwhile, and sends an empty copy every 2 s. One that came after the takeover was rightly refused, in other words, which ended `follow` before the table was offered.
+With pauses of 3 s at four places in the test, and in two of four runs with none on a busy machine, it ended so. No copied table was ever taken.
+
+The proxy now cuts off a question that comes before each copy, and the test waits for that before it takes over. So only the table reaches the standby, and the same pauses change nothing. Both assertions are unchanged.
+A second reader finds it as strict. It no longer meets a refused empty copy by chance, and `norFromAFollowerThatHadStartedBeforeItWasUsed` has a refused copy.

@@ -42,6 +42,7 @@ public final class Host {
     if (Long.parseLong(args[8]) > 0) {
       builder.memoryCapBytes(Long.parseLong(args[8]));
     }
+    Recorder.credentials().ifPresent(builder::credentials);
     var tables = Arrays.stream(args[7].split(",")).map(table -> table.split(":")[0]).toList();
     UnaryOperator<String> who =
         table -> "'node':'%s','run':%s,'table':'%s'".formatted(args[2], args[6], table);

@@ -8,8 +8,10 @@ import io.tidemark.store.NotReadyException;
 import io.tidemark.store.ViewExpiredException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeoutException;
@@ -26,6 +28,10 @@ final class Recorder {
   }
 
   private Recorder() {}
+
+  static Optional<Path> credentials() {
+    return Optional.ofNullable(System.getenv("TIDEMARK_CREDENTIALS")).map(Path::of);
+  }
 
   static double now() {
     return System.nanoTime() / 1e9;

@@ -40,6 +40,7 @@ public final class Sender {
 
   private static Writer connect(String origins, String table) {
     var builder = Writer.builder().origins(List.of(origins.split(","))).table(table);
+    Recorder.credentials().ifPresent(builder::credentials);
     return (table.equals("ids") ? builder : builder.timeout(Duration.ofSeconds(5))).connect();
   }
 

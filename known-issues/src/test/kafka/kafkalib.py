@@ -1,65 +1,28 @@
 """Shared by the scripts beside it: starts Tidemark's own programs and real Kafka brokers on loopback.
 Run the scripts from a checkout's root. PORT_BASE: the first of 200 ports. KEEP=1 keeps the folder."""
-import http.client, itertools, json, os, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback
+import itertools, json, os, shutil, socket, subprocess, sys, tempfile, time
 from pathlib import Path
 
-TM = str(Path.cwd() / "bin/tidemark")
-CONTROL = "--control" in sys.argv
-T0 = time.monotonic()
-now = lambda: time.monotonic() - T0
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from support import CONTROL, TM, ask, background, conclude, jdk, note, now, patience
+
+__all__ = ["CONTROL"]  # For the scripts.
+
 enc = lambda v: json.dumps(v, separators=(",", ":"))
-
-
-def note(*a):
-    print(f"[{now():6.1f}]", *a, flush=True)
 
 
 def inc(key, name="n", **more):
     return enc({"op": "increment", "key": key, "name": name, "by": 1, **more})
 
 
-def bg(f, *a):
-    t = threading.Thread(target=f, args=a, daemon=True)
-    t.start()
-    return t
+bg = background
 
 
-def until(f, limit, step=0.1):
-    end = now() + limit
-    while True:
-        if v := f():
-            return v
-        if now() > end:
-            return None
-        time.sleep(step)
-
-
-def must(what, f, limit=60):
-    if not (v := until(f, limit)):
-        raise RuntimeError(f"gave up on {what} after {limit} s")
-    return v
-
-
-def jdk():
-    return subprocess.run(
-        ["bash", "-c", 'source bin/common.sh; find_jdk; echo "$JAVA_HOME"'], capture_output=True, text=True, check=True
-    ).stdout.strip()
+until, must = patience(60, 0.1)
 
 
 def call(port, path, body=None, t=5):
-    c = http.client.HTTPConnection("127.0.0.1", port, timeout=t)
-    try:
-        c.request("GET" if body is None else "POST", path, None if body is None else enc(body))
-        r = c.getresponse()
-        raw = r.read()
-        try:
-            return r.status, json.loads(raw)
-        except ValueError:
-            return r.status, {}
-    except (OSError, http.client.HTTPException):
-        return 0, {}
-    finally:
-        c.close()
+    return ask(port, path, None if body is None else enc(body).encode(), t)
 
 
 class Site:
@@ -162,9 +125,6 @@ class Site:
     def count(s, key):
         return s.counts([key])[0]
 
-    def sources(s):
-        return {x["name"]: x for x in s.ask("/v1/sources")["sources"]}
-
     def close(s):
         for p in s.children:
             p.kill()
@@ -177,20 +137,8 @@ class Site:
 
 
 def main(scenario):
-    """scenario(site) returns (held, the last line)."""
-    signal.signal(signal.SIGTERM, lambda *a: sys.exit(2))
-    site, code, line = Site(), 2, "the script was stopped"
-    try:
-        held, line = scenario(site)
-        code = 0 if held else 1
-        line = ("HELD: " if held else "BROKEN: ") + line
-    except Exception as e:
-        traceback.print_exc()
-        line = f"COULD NOT RUN: {e}"
-    finally:
-        site.close()
-        print(line, flush=True)
-        os._exit(code)
+    site = Site()
+    conclude(lambda: scenario(site), site.close)
 
 
 class Proxy:
@@ -245,14 +193,6 @@ class Proxy:
             x.shutdown(socket.SHUT_RDWR)
         except OSError:
             pass
-
-    def cut(s):
-        s.open = False
-        for x in s.socks:
-            s._shut(x)
-
-    def heal(s):
-        s.open = True
 
 
 DRIVER = r"""

@@ -1,5 +1,6 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Encoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,10 +1,13 @@
 """Starts and stops the product's own programs for the scripts beside it. Run those from a checkout's root."""
-import http.client, json, os, shutil, signal, subprocess, sys, tempfile, time, traceback
+import json, os, shutil, subprocess, sys, tempfile, traceback
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from support import CONTROL, TM, conclude, fetch, jdk, kill_all, patience
+
+__all__ = ["CONTROL", "jdk"]  # For the scripts.
+
 sys.excepthook = lambda *failure: (traceback.print_exception(*failure), os._exit(2))
-TM = str(Path.cwd() / "bin/tidemark")
-CONTROL = "--control" in sys.argv
 BASE = int(os.environ.get("PORT_BASE", 20000))
 ENV = {
     k: v for k, v in os.environ.items() if not k.startswith(("TIDEMARK_", "AWS_")) and not k.lower().endswith("_proxy")
@@ -14,33 +17,12 @@ ENV["TIDEMARK_JAVA_OPTS"] = "-Xms128m -Xmx512m -XX:TieredStopAtLevel=1"
 
 
 def until(what, test, limit=60, step=0.1):
-    end = time.monotonic() + limit
-    while time.monotonic() < end:
-        if value := test():
-            return value
-        time.sleep(step)
-    if what:
-        raise RuntimeError(f"gave up on {what} after {limit} s")
+    wait, must = patience(limit, step)
+    return must(what, test) if what else wait(test, limit)
 
 
 def call(port, path, body=None, timeout=10, method=None):
-    """Status and body; status 0 if there was no answer."""
-    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=timeout)
-    try:
-        connection.request(
-            method or ("GET" if body is None else "POST"), path, None if body is None else json.dumps(body)
-        )
-        answer = connection.getresponse()
-        return answer.status, answer.read()
-    except (OSError, http.client.HTTPException) as failure:
-        return 0, repr(failure).encode()
-    finally:
-        connection.close()
-
-
-def jdk():
-    script = 'source bin/common.sh; find_jdk; echo "$JAVA_HOME"'
-    return subprocess.run(["bash", "-c", script], capture_output=True, text=True, check=True).stdout.strip()
+    return fetch(port, path, body, timeout, method)
 
 
 class Node:
@@ -135,10 +117,7 @@ class Rig:
         return done.stdout
 
     def close(self):
-        for process in self.processes:
-            process.kill()
-        for process in self.processes:
-            process.wait()
+        kill_all(self.processes)
         for step in reversed(self.undo):
             step()
         if os.environ.get("KEEP"):
@@ -148,16 +127,5 @@ class Rig:
 
 
 def run(main):
-    """main(rig) returns whether the promise held, and the last line to print."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     rig = Rig()
-    try:
-        held, line = main(rig)
-        code = 0 if held else 1
-    except Exception as failure:
-        traceback.print_exc()
-        code, line = 2, f"the script could not run: {failure}"
-    finally:
-        rig.close()
-    print(line, flush=True)
-    os._exit(code)
+    conclude(lambda: main(rig), rig.close)

@@ -3,7 +3,7 @@
 
     restrictions.py [CASE ...] [--placed]
 """
-import itertools, json, random, sys, time
+import itertools, json, random, signal, sys, time
 
 from rig import DIR, FILL, Cluster, background, file, inc, js, lines, must, noise, note, put, run, spawn, until
 
@@ -17,7 +17,8 @@ def expect(what, got, wanted):
 
 def cluster(name, origins=1, *flags):
     c = Cluster(name, origins).wait()
-    for server in [c.node(f"{name}-t{i}", "table-server") for i in range(3 * PLACED)]:
+    c.servers = [c.node(f"{name}-t{i}", "table-server") for i in range(3 * PLACED)]
+    for server in c.servers:
         server.wait()
     c.create("t", *flags, *["--placed"] * PLACED)
     c.extra = ["--table", "t"]
@@ -126,6 +127,28 @@ def limit():
     expect("a rollback that grows it", c.cli("rollback", "--wait", ok=False).returncode, 0)
 
 
+def rows_that_fit(name, paused):
+    c = cluster(name, 1, "--no-builds")
+    table(c, "limit", "--max-size", "8MB")
+    writes = [[put(f"{n}-{i}", {"a": noise((n, i), 1000)}) for i in range(200)] for n in range(100)]
+    for write in writes[:1] * 50:
+        once(c, *write)
+    time.sleep(3)
+    for server in c.servers[:paused]:
+        server.p.send_signal(signal.SIGSTOP)
+    saved = sum(200 for _ in itertools.takewhile(lambda write: time.sleep(0.02) or once(c, *write) == 200, writes))
+    for node in c.o, *c.servers:
+        node.kill()
+    return saved
+
+
+def paused_server():
+    """A table server that stands still reports an old size, which must not let more writes in."""
+    calm, paused = rows_that_fit("calm", 0), rows_that_fit("paused", 1)
+    note(calm, "rows of 1 KB were saved, and beside a paused server", paused)
+    expect("it lets no more in", paused <= calm + 200, True)
+
+
 def recovery():
     c = cluster("r", 1)
     c.publish(FILL, "--writer", "etl", name="t", at=0)
@@ -166,8 +189,8 @@ def recovery():
 
 
 def scenario():
-    cases = [case for case in (fence, limit, recovery) if case.__name__ in sys.argv] or (fence, limit, recovery)
-    for case in cases:
+    every = fence, limit, paused_server, recovery
+    for case in [case for case in every if case.__name__ in sys.argv] or every:
         case()
     return not failures, f"expected every case to hold, and these did not: {failures}"
 

@@ -60,6 +60,8 @@ def scenario():
 
     writer = background(good)
     [host.wait() for host in hosts]
+    c.cli("cut", "--stamp", DIR / "night", quiet=True)
+    c.cli("export", "--stamp", DIR / "night", "--output", DIR / "night/rows.jsonl", quiet=True)
     time.sleep(2)
     before = int(time.time())
     time.sleep(2)
@@ -95,7 +97,12 @@ def scenario():
     )
     expect("the past has the others", '"secret6"' in shown[-2], True)
     c.cli("writers", "block", "etl-0", quiet=True)
-    c.cli("revert", "--writer", "etl-0", "--since", before, "--wait")
+    done = c.cli("revert", "--writer", "etl-0", "--since", before, "--wait", ok=False)
+    expect("it leaves only the build's tag", (done.returncode, "NOT MENDED: 1 rows" in done.said), (1, True))
+    expect("and goes live", "2 of 2 subscribers serve it" in done.said, True)
+    nightly = ["publish", DIR / "night", "--dry-run"]
+    expect("a job from before the bad changes is refused", "--force=revert" in tell(*nightly), True)
+    expect("unless that is forced", c.cli(*nightly, "--force=revert", ok=False).returncode, 0)
     going.clear()
     writer.join()
 

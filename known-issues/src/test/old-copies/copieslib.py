@@ -1,35 +1,16 @@
 """Starts bin/tidemark nodes as processes. Run the scripts beside it from a checkout's root."""
-import http.client, itertools, json, os, shutil, signal, subprocess, sys, tempfile, time, traceback
+import itertools, json, os, shutil, signal, subprocess, sys, tempfile, time
 from pathlib import Path
 
-NEW = str(Path.cwd() / "bin/tidemark")
-CONTROL = "--control" in sys.argv
-T0 = time.monotonic()
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from support import CONTROL, TM, conclude, fetch, js, kill_all, note, patience
+
+__all__ = ["CONTROL"]  # For the scripts.
+
+NEW = TM
 
 
-def note(*a):
-    print(f"[{time.monotonic() - T0:5.1f}]", *a, flush=True)
-
-
-def until(f, limit):
-    end = time.monotonic() + limit
-    while time.monotonic() < end:
-        if v := f():
-            return v
-        time.sleep(0.2)
-
-
-def must(what, f, limit=90):
-    if not (v := until(f, limit)):
-        raise RuntimeError(f"gave up on {what} after {limit} s")
-    return v
-
-
-def js(b):
-    try:
-        return json.loads(b)
-    except ValueError:
-        return {}
+until, must = patience(90, 0.2)
 
 
 class Node:
@@ -99,15 +80,7 @@ class Node:
         subprocess.run(["cp", "-a", f"{s.dir}.{tag}", s.dir], check=True)
 
     def call(s, path, body=None, t=10):
-        c = http.client.HTTPConnection("127.0.0.1", s.port + 2, timeout=t)
-        try:
-            c.request("GET" if body is None else "POST", path, None if body is None else json.dumps(body))
-            r = c.getresponse()
-            return r.status, r.read()
-        except (OSError, http.client.HTTPException) as e:
-            return 0, repr(e).encode()
-        finally:
-            c.close()
+        return fetch(s.port + 2, path, body, t)
 
     def status(s):
         return js(s.call("/v1/status", t=2)[1])
@@ -218,10 +191,7 @@ class Cluster:
         return must("a write", once)["last"]
 
     def close(s, keep=False):
-        for p in s.procs:
-            p.kill()
-        for p in s.procs:
-            p.wait()
+        kill_all(s.procs)
         if keep:
             note("kept", s.dir)
         else:
@@ -233,17 +203,5 @@ def inc(key):
 
 
 def run(test, origins=3):
-    """test returns (held, last line)."""
-    signal.signal(signal.SIGTERM, lambda *a: sys.exit(2))
-    code = 2
     c = Cluster(int(os.environ.get("ORIGINS", origins)))
-    try:
-        held, line = test(c)
-        code = 0 if held else 1
-    except Exception as e:
-        traceback.print_exc()
-        code, line = 2, f"the script could not run: {e}"
-    finally:
-        c.close(keep=code != 0 and "KEEP" in os.environ)
-    print(line, flush=True)
-    os._exit(code)
+    conclude(lambda: test(c), lambda: c.close(keep="KEEP" in os.environ))

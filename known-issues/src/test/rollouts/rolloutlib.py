@@ -1,8 +1,13 @@
 """A small cluster for the scripts beside it. Run them from a checkout's root."""
-import http.client, json, os, shutil, subprocess as sp, sys, tempfile, time, traceback
+import os, shutil, subprocess as sp, sys, tempfile
 from pathlib import Path
 
-TM, BASE, CONTROL = str(Path.cwd() / "bin/tidemark"), int(os.environ.get("PORT_BASE", 27000)), "--control" in sys.argv
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from support import CONTROL, TM, ask, conclude, kill_all, patience
+
+__all__ = ["CONTROL"]  # For the scripts.
+
+BASE = int(os.environ.get("PORT_BASE", 27000))
 JVM = "-XX:TieredStopAtLevel=1 -Xms192m -Xmx384m"
 ENV = {**{k: v for k, v in os.environ.items() if not k.startswith("TIDEMARK_")}, "TIDEMARK_JAVA_OPTS": JVM}
 D, procs, URL = Path(tempfile.mkdtemp(prefix="tidemark-issue-")), [], f"http://127.0.0.1:{BASE + 2}"
@@ -37,30 +42,10 @@ def node(role, name, port, *more):
 
 
 def call(port, path, body=None, method=None):
-    c = http.client.HTTPConnection("127.0.0.1", port + 2, timeout=5)
-    try:
-        c.request(method or ("GET" if body is None else "POST"), path, None if body is None else json.dumps(body))
-        r = c.getresponse()
-        b = r.read()
-        return r.status, json.loads(b) if b[:1] == b"{" else {}
-    except (OSError, http.client.HTTPException):
-        return 0, {}
-    finally:
-        c.close()
+    return ask(port + 2, path, body, 5, method)
 
 
-def until(f, limit):
-    end = time.monotonic() + limit
-    while time.monotonic() < end:
-        if v := f():
-            return v
-        time.sleep(0.2)
-
-
-def must(what, f, limit=60):
-    if not (v := until(f, limit)):
-        raise RuntimeError("gave up waiting for " + what)
-    return v
+until, must = patience(60, 0.2)
 
 
 def cli(*a):
@@ -77,17 +62,9 @@ def build_at(port):
 
 
 def run(main):
-    try:
-        held, line = main()
-        code = 0 if held else 1
-    except Exception as e:
-        traceback.print_exc()
-        code, line = 2, f"could not run: {e}"
-    finally:
-        for p in procs:
-            p.kill()
-            p.wait()
+    def clean_up():
+        kill_all(procs)
         if not os.environ.get("KEEP"):
             shutil.rmtree(D, ignore_errors=True)
-    print(line)
-    sys.exit(code)
+
+    conclude(main, clean_up)

@@ -168,6 +168,8 @@ write(
     write_batch_size=4,
 )
 
+write("repeated-ids", {"key": ["u"], "ids": [[7, 3, 7, 7]], "names": [["b", "a", "b"]]})
+
 # Two for the folder of other tools' files. No present tool marks a map as MAP_KEY_VALUE, so the footer is edited:
 # after the name and the count of children come the converted type, 1 for MAP, and then the logical type.
 write("../inputs/column-called-index", {"key": ["u1"], "index": [7]})

@@ -4,7 +4,7 @@ import static io.tidemark.peers.KafkaBrokers.PARTITION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.rig.history.Recorder;
 import io.tidemark.rig.roles.Waits;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static io.tidemark.peers.KafkaBrokers.PARTITION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.rig.roles.Waits;
 import java.io.IOException;
 import java.time.Duration;

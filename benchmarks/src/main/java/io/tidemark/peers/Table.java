@@ -3,10 +3,10 @@ package io.tidemark.peers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowEditor;
 import io.tidemark.rig.model.RowHash;
 import io.tidemark.rig.workload.Workload;
 import java.util.Arrays;

@@ -2,10 +2,10 @@ package io.tidemark.reads;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.reads.stores.Wanted;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.Workload;

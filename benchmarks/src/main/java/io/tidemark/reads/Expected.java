@@ -3,8 +3,8 @@ package io.tidemark.reads;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.row.RowEditor;
 import io.tidemark.reads.stores.Contender;
 import io.tidemark.reads.stores.Rows;
 import io.tidemark.rig.workload.Churn;

@@ -1,12 +1,12 @@
 package io.tidemark.reads;
 
-import io.tidemark.core.Compression;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Footprint;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.PackedChunk;
+import io.tidemark.core.version.Footprint;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.net.SystemClock;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.WorkloadOptions;

@@ -11,7 +11,7 @@ final class Asker {
   private final Swarm swarm;
   private final Neighbour parent;
   private final long joinedAt;
-  private Message.Need askedWith = Message.Need.FRESH;
+  private BulkMessage.Need askedWith = BulkMessage.Need.FRESH;
   private long againAt;
   private boolean alone;
 
@@ -25,7 +25,7 @@ final class Asker {
   void ask() {
     long now = site.now();
     if (parent.kind != Neighbour.Kind.PARENT
-        || (now < againAt && askedWith != Message.Need.FRESH)) {
+        || (now < againAt && askedWith != BulkMessage.Need.FRESH)) {
       return;
     }
     Puller puller = swarm.puller;
@@ -33,7 +33,7 @@ final class Asker {
     // An offer from another region takes a round trip, so some must be in hand until it comes.
     int ahead =
         parent.isWide()
-            ? Math.ceilDiv(Crossing.BLOCKS / 2, Blocks.count(swarm.holdings.meanChunkBytes()))
+            ? Math.ceilDiv(LaneLimits.BLOCKS / 2, Blocks.count(swarm.holdings.meanChunkBytes()))
             : 0;
     if (ChunkSets.both(unclaimed, parent.has).cardinality() > ahead) {
       return;
@@ -45,26 +45,26 @@ final class Asker {
     if (chunks.isEmpty() || swarm.peers.areSettling()) {
       return;
     }
-    Message.Need need;
+    BulkMessage.Need need;
     if (anything
         || !swarm.peers.anyQuick()
         || now - Math.max(joinedAt, puller.peerGaveAt()) > starvationNanos(chunks)) {
-      need = Message.Need.STARVED;
+      need = BulkMessage.Need.STARVED;
     } else {
-      need = chunks.equals(unclaimed) ? Message.Need.HUNGRY : Message.Need.FRESH;
+      need = chunks.equals(unclaimed) ? BulkMessage.Need.HUNGRY : BulkMessage.Need.FRESH;
     }
-    if (now >= againAt || need != Message.Need.FRESH) {
+    if (now >= againAt || need != BulkMessage.Need.FRESH) {
       askedWith = need;
       againAt = now + AGAIN_NANOS;
       long bytes =
           parent.isWide()
               ? 2L * ahead * swarm.holdings.meanChunkBytes()
               : parent.supply.windowBytes(now) / 2;
-      parent.send(new Message.Ask(chunks, need, (int) Math.min(Integer.MAX_VALUE, bytes)));
+      parent.send(new BulkMessage.Ask(chunks, need, (int) Math.min(Integer.MAX_VALUE, bytes)));
     }
   }
 
-  void onOffer(Message.Offer offer) {
+  void onOffer(BulkMessage.Offer offer) {
     alone = offer.alone();
     if (!offer.chunks().isEmpty()) {
       againAt = 0;

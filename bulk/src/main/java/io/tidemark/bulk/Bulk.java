@@ -1,14 +1,14 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ public final class Bulk implements Chunks, AutoCloseable {
 
   private final Swarms swarms;
   private final SwarmHost site;
-  private final Prefetch prefetch;
+  private final ChunkPrefetch prefetch;
   private final SpareCopy spare;
 
   /** The newest. On the loop. */
@@ -47,7 +47,7 @@ public final class Bulk implements Chunks, AutoCloseable {
   public Bulk(Env env, Disk disk, Node self, BulkSettings settings) {
     this.swarms = new Swarms(env, new ChunkStore(disk), self, settings);
     this.site = swarms.site;
-    this.prefetch = new Prefetch(this, site);
+    this.prefetch = new ChunkPrefetch(this, site);
     this.spare = new SpareCopy(site.store, disk.folder("spare"));
     onLoop(swarms::start);
   }
@@ -126,8 +126,8 @@ public final class Bulk implements Chunks, AutoCloseable {
   }
 
   /** Starts to fetch a manifest that is still being written. Does not block. */
-  public Instalments instalments() {
-    return new Instalments(this, site, _ -> true);
+  public PartialManifests instalments() {
+    return new PartialManifests(this, site, _ -> true);
   }
 
   @Override

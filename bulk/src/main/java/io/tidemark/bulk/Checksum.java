@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.version.ChunkId;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 

@@ -26,7 +26,7 @@ final class ChildAdmission {
   }
 
   /** An admitted child holds its place until {@link #left}. */
-  Verdict admit(Message.Join join) {
+  Verdict admit(BulkMessage.Join join) {
     boolean subscriber = join.node().role() == Role.SUBSCRIBER;
     boolean pastRelays =
         subscriber

@@ -1,9 +1,9 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;

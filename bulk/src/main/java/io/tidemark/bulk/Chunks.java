@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.row.UnpackedChunk;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -36,7 +36,7 @@ public interface Chunks {
 
     /**
      * Puts some of the added chunks on offer until this is closed, for other nodes' {@link
-     * Instalments}. Returns the name of a manifest of just those, which is not durable.
+     * PartialManifests}. Returns the name of a manifest of just those, which is not durable.
      */
     ChunkId offer(List<Manifest.Chunk> added) throws IOException;
 

@@ -72,7 +72,7 @@ final class DownloadLimits {
     return shortOfMemory;
   }
 
-  /** A block from another region takes no room in the window: see {@link Crossing}. */
+  /** A block from another region takes no room in the window: see {@link LaneLimits}. */
   void requested(int blockBytes, boolean crosses) {
     if (!crosses) {
       count(1, blockBytes, 0);

@@ -1,10 +1,10 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -274,7 +274,7 @@ final class Holdings {
   }
 
   /** Reads a block as a frame. The result is null if it is not here. */
-  void readBlock(Message.BlockId block, Consumer<byte @Nullable []> then) {
+  void readBlock(BulkMessage.BlockId block, Consumer<byte @Nullable []> then) {
     if (stored.get(block.chunk())) {
       shelf.readFrame(
           chunk(block.chunk()), block, frame -> then.accept(orLose(block.chunk(), frame)));

@@ -1,7 +1,7 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import java.util.BitSet;
 import java.util.List;
 

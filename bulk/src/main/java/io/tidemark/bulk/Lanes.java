@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import java.util.ArrayDeque;
@@ -47,8 +47,8 @@ final class Lanes {
   }
 
   /** Says on each whose it is, once the other end knows of that neighbour. */
-  void claim(Message.Lane claim) {
-    byte[] frame = Wire.encode(claim);
+  void claim(BulkMessage.Lane claim) {
+    byte[] frame = BulkWire.encode(claim);
     links.forEach(link -> link.send(frame));
   }
 

@@ -1,11 +1,11 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
-import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
+import io.tidemark.core.fleet.Rendezvous;
+import io.tidemark.core.version.ChunkId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -121,14 +121,18 @@ final class ManifestSources {
 
   /** An origin has the manifest, and any chunks that it wrote itself. Relays may have copies. */
   private void addForTableServer() {
-    List<Node> writers =
-        Rendezvous.rank(self.name(), those(tree, node -> node.role() == Role.ORIGIN));
-    add(first(1, writers), Neighbour.Kind.PARENT, 0);
-    if (!held.isEmpty()) {
+    if (held.isEmpty()) {
+      // The table is still moving here, so every origin has all of it.
+      add(origins, Neighbour.Kind.PARENT, 0);
+      add(farOrigins, Neighbour.Kind.PARENT, origins.isEmpty() ? 0 : LAST_RESORT);
+    } else {
+      List<Node> writers =
+          Rendezvous.rank(self.name(), those(tree, node -> node.role() == Role.ORIGIN));
+      add(first(1, writers), Neighbour.Kind.PARENT, 0);
       add(origins, Neighbour.Kind.PEER, 0);
       add(farOrigins, Neighbour.Kind.PEER, 0);
+      add(writers, Neighbour.Kind.PARENT, 0);
     }
-    add(writers, Neighbour.Kind.PARENT, 0);
     add(relays, Neighbour.Kind.PARENT, 3);
     add(farRelays, Neighbour.Kind.PARENT, 3);
   }

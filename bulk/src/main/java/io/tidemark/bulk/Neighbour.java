@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Node;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import java.time.Duration;
@@ -59,7 +59,7 @@ final class Neighbour implements Link.Receiver {
     this.link =
         accepted != null ? accepted : site.env.network().connect(node.address(), Plane.BULK, this);
     this.lanes = Lanes.areUsed(site.self, node) ? new Lanes(this) : null;
-    this.supply = new Supply(lanes == null ? null : new Crossing(site.self.role(), site.backoff));
+    this.supply = new Supply(lanes == null ? null : new LaneLimits(site.self.role(), site.backoff));
     if (lanes != null && dialled) {
       lanes.dial(site);
     }
@@ -76,7 +76,7 @@ final class Neighbour implements Link.Receiver {
       Decoder.require(link.peerMayBe(node), "its credentials are not for that node");
       heardAt = site.awakeNanos();
       site.traffic.addReceived(node.role(), frame.length);
-      Message message = Wire.decode(frame);
+      BulkMessage message = BulkWire.decode(frame);
       if (message != null) {
         swarm.onMessage(this, message);
       }
@@ -95,8 +95,8 @@ final class Neighbour implements Link.Receiver {
     close(reason);
   }
 
-  void send(Message message) {
-    send(Wire.encode(message), null);
+  void send(BulkMessage message) {
+    send(BulkWire.encode(message), null);
   }
 
   void sendBlock(byte[] frame) {
@@ -124,14 +124,14 @@ final class Neighbour implements Link.Receiver {
     } else if (link.queuedBytes() > Limits.CHUNK_BYTES / 8) {
       close("it does not read");
     } else if (joined && site.now() - spokeAt > KEEPALIVE_NANOS) {
-      send(new Message.Have(new BitSet(), satisfied));
+      send(new BulkMessage.Have(new BitSet(), satisfied));
     }
   }
 
   void markJoined() {
     joined = true;
     if (lanes != null && dialled) {
-      lanes.claim(new Message.Lane(site.self, swarm.id));
+      lanes.claim(new BulkMessage.Lane(site.self, swarm.id));
     }
   }
 

@@ -1,6 +1,6 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

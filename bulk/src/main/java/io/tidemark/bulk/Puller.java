@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -81,7 +81,7 @@ final class Puller {
     source.supply.drop(chunk, site.now());
   }
 
-  void onBlock(Neighbour source, Message.Block block) {
+  void onBlock(Neighbour source, BulkMessage.Block block) {
     long now = site.now();
     int chunk = block.id().chunk();
     if (source.supply.chunks().get(chunk)) {
@@ -122,7 +122,7 @@ final class Puller {
     // One that has joined is known to be fetching, and is waited for as long as its link is.
     boolean joined = sources.stream().anyMatch(source -> crossesFirst(source.node));
     return site.awakeNanos() - nearAwaitedSince
-        < (joined ? Neighbour.SILENCE : Crossing.PATIENCE).toNanos();
+        < (joined ? Neighbour.SILENCE : LaneLimits.PATIENCE).toNanos();
   }
 
   private boolean crossesFirst(Node node) {
@@ -238,7 +238,7 @@ final class Puller {
     }
     int held = holdings.stored().cardinality();
     for (Neighbour source : sources) {
-      Message.Request request = source.supply.takeRequest(urgency, held);
+      BulkMessage.Request request = source.supply.takeRequest(urgency, held);
       if (request != null) {
         source.send(request);
       }
@@ -324,7 +324,7 @@ final class Puller {
   private long slowNanos(Neighbour source) {
     long least =
         source.isWide()
-            ? Crossing.PATIENCE.toNanos()
+            ? LaneLimits.PATIENCE.toNanos()
             : bestNanos == 0 ? UNMEASURED_SLOW_NANOS : NEVER_SLOW_NANOS;
     return Math.max(least, SLOW_FACTOR * bestNanos);
   }
@@ -332,7 +332,7 @@ final class Puller {
   private void cancel(int chunk) {
     for (Neighbour source : sources) {
       if (source.supply.drop(chunk, site.now())) {
-        source.send(new Message.Cancel(chunk));
+        source.send(new BulkMessage.Cancel(chunk));
       }
     }
   }

@@ -31,7 +31,8 @@ final class Rations {
   }
 
   /** The part of a peer's request to answer. The peer drops the rest when it hears the same. */
-  Message.Request admit(Neighbour from, Message.Request request, Collection<Neighbour> peers) {
+  BulkMessage.Request admit(
+      Neighbour from, BulkMessage.Request request, Collection<Neighbour> peers) {
     if (site.self.role() != Role.ORIGIN) {
       return request;
     }
@@ -39,8 +40,8 @@ final class Rations {
         request.urgency() != Chunks.Fetch.CATCH_UP
             && !from.isWide()
             && holdings.stored().cardinality() == holdings.size();
-    var blocks = new ArrayList<Message.BlockId>();
-    for (Message.BlockId block : request.blocks()) {
+    var blocks = new ArrayList<BulkMessage.BlockId>();
+    for (BulkMessage.BlockId block : request.blocks()) {
       if (!from.withheld.get(block.chunk())) {
         blocks.add(block);
         if (rationed && !given.get(block.chunk())) {
@@ -48,7 +49,7 @@ final class Rations {
         }
       }
     }
-    return new Message.Request(
+    return new BulkMessage.Request(
         request.urgency(), request.held(), request.received(), List.copyOf(blocks));
   }
 
@@ -59,7 +60,7 @@ final class Rations {
       if (!peer.equals(taker) && peer.isJoined() && !peer.isWide()) {
         peer.withheld.set(chunk);
         withheld.add(new Withheld(peer, chunk, until));
-        peer.send(new Message.Lack(chunk));
+        peer.send(new BulkMessage.Lack(chunk));
       }
     }
   }

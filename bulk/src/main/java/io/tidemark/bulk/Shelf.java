@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -132,8 +132,9 @@ final class Shelf {
         _ -> then.accept(null));
   }
 
-  void readFrame(Manifest.Chunk chunk, Message.BlockId block, Consumer<byte @Nullable []> then) {
-    Encoder frame = Wire.blockHeader(block, Blocks.length(chunk.bytes(), block.block()));
+  void readFrame(
+      Manifest.Chunk chunk, BulkMessage.BlockId block, Consumer<byte @Nullable []> then) {
+    Encoder frame = BulkWire.blockHeader(block, Blocks.length(chunk.bytes(), block.block()));
     site.offload(
         () -> chunks().read(chunk, block.block(), frame),
         sound -> then.accept(sound ? frame.array() : null),

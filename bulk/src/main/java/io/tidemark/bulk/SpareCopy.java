@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

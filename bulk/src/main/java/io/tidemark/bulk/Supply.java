@@ -1,6 +1,6 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -34,8 +34,8 @@ final class Supply {
   private final LinkedHashMap<Integer, Transfer> transfers = new LinkedHashMap<>();
   private final BitSet chunks = new BitSet();
   private final RequestWindow window = new RequestWindow(DownloadLimits.HORIZON.multipliedBy(2), 0);
-  private final List<Message.BlockId> unsent = new ArrayList<>();
-  private final @Nullable Crossing crossing;
+  private final List<BulkMessage.BlockId> unsent = new ArrayList<>();
+  private final @Nullable LaneLimits crossing;
   private int unconfirmed;
   private int blocks;
   private long bytes;
@@ -44,7 +44,7 @@ final class Supply {
   private long blockNanos;
 
   /** A crossing's limits, if there is one, take the place of this node's windows. */
-  Supply(@Nullable Crossing crossing) {
+  Supply(@Nullable LaneLimits crossing) {
     this.crossing = crossing;
   }
 
@@ -105,7 +105,7 @@ final class Supply {
     Transfer transfer = newest.getValue();
     int block = transfer.nextBlock++;
     transfer.awaited.set(block);
-    unsent.add(new Message.BlockId(newest.getKey(), block));
+    unsent.add(new BulkMessage.BlockId(newest.getKey(), block));
     if (blocks++ == 0) {
       waitingSince = now;
     }
@@ -118,18 +118,18 @@ final class Supply {
   }
 
   /** The requests and confirmations that have gathered; null if there are none. */
-  Message.@Nullable Request takeRequest(Chunks.Fetch urgency, int held) {
+  BulkMessage.@Nullable Request takeRequest(Chunks.Fetch urgency, int held) {
     if (unsent.isEmpty() && unconfirmed == 0) {
       return null;
     }
-    var request = new Message.Request(urgency, held, unconfirmed, List.copyOf(unsent));
+    var request = new BulkMessage.Request(urgency, held, unconfirmed, List.copyOf(unsent));
     unsent.clear();
     unconfirmed = 0;
     return request;
   }
 
   /** Takes a block in, and returns its chunk if that is now whole. */
-  byte @Nullable [] receive(Message.Block block, long now) {
+  byte @Nullable [] receive(BulkMessage.Block block, long now) {
     unconfirmed++;
     Transfer transfer = transfers.get(block.id().chunk());
     int place = block.id().block();

@@ -1,11 +1,11 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Link;
+import io.tidemark.core.version.ChunkId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -26,7 +26,7 @@ final class Swarm implements Holdings.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Swarm.class);
   private static final int RETRY_MILLIS = 200;
 
-  private record Waiting(Message.Join join, long notBefore) {}
+  private record Waiting(BulkMessage.Join join, long notBefore) {}
 
   final ChunkId id;
   final Holdings holdings;
@@ -87,7 +87,7 @@ final class Swarm implements Holdings.Listener {
       peers.add(neighbour);
     }
     neighbour.send(
-        new Message.Join(
+        new BulkMessage.Join(
             site.self,
             id,
             kind == Neighbour.Kind.PARENT,
@@ -97,7 +97,7 @@ final class Swarm implements Holdings.Listener {
   }
 
   /** Takes in a node that has connected, or refuses it and returns null. */
-  @Nullable Neighbour accept(Link link, Message.Join join) {
+  @Nullable Neighbour accept(Link link, BulkMessage.Join join) {
     Node node = join.node();
     long notBefore = site.now();
     if (join.asChild()) {
@@ -105,14 +105,15 @@ final class Swarm implements Holdings.Listener {
       if (!verdict.admitted()) {
         return refuse(
             link,
-            new Message.Refuse(true, (int) verdict.delay().toMillis(), children.siblingsOf(node)));
+            new BulkMessage.Refuse(
+                true, (int) verdict.delay().toMillis(), children.siblingsOf(node)));
       }
       notBefore += verdict.delay().toNanos();
     } else if ((node.role() != site.self.role() && node.role() != Role.ORIGIN)
         || site.isBanned(node)
         || !peers.makeRoomFor(node)) {
 
-      return refuse(link, new Message.Refuse(false, RETRY_MILLIS, List.of()));
+      return refuse(link, new BulkMessage.Refuse(false, RETRY_MILLIS, List.of()));
     }
     var neighbour =
         new Neighbour(
@@ -141,7 +142,7 @@ final class Swarm implements Holdings.Listener {
     return newest;
   }
 
-  void onMessage(Neighbour from, Message message) {
+  void onMessage(Neighbour from, BulkMessage message) {
     if (!from.isJoined()) {
       Decoder.require(from.dialled, "it spoke before it was welcome");
       onAnswer(from, message);
@@ -150,44 +151,44 @@ final class Swarm implements Holdings.Listener {
     boolean child = from.kind == Neighbour.Kind.CHILD;
     boolean parent = from.kind == Neighbour.Kind.PARENT;
     switch (message) {
-      case Message.Have have when !child && !parent -> {
+      case BulkMessage.Have have when !child && !parent -> {
         puller.onHave(from, have.chunks());
         peers.onHave(from, have.satisfied());
         if (!puller.couldUse(from)) {
           return;
         }
       }
-      case Message.Have _ -> {
+      case BulkMessage.Have _ -> {
         return;
       }
-      case Message.Lack lack when !child -> {
+      case BulkMessage.Lack lack when !child -> {
         puller.onLack(from, lack.chunk());
         if (!parent) {
           peers.onLack(from, lack.chunk());
         }
       }
-      case Message.Ask ask when child -> {
+      case BulkMessage.Ask ask when child -> {
         children.onAsk(from, ask);
         if (site.self.role() == Role.RELAY && site.isPlaced()) {
           holdings.wantForChildren(ask.chunks());
         }
       }
-      case Message.Offer offer when parent -> {
+      case BulkMessage.Offer offer when parent -> {
         puller.onHave(from, offer.chunks());
         parents.onOffer(from, offer);
       }
-      case Message.Introduce _ when child ->
-          from.send(new Message.Introduce(children.siblingsOf(from.node)));
-      case Message.Introduce introduce when parent -> meet(from, introduce.siblings());
-      case Message.Request request when !parent -> {
+      case BulkMessage.Introduce _ when child ->
+          from.send(new BulkMessage.Introduce(children.siblingsOf(from.node)));
+      case BulkMessage.Introduce introduce when parent -> meet(from, introduce.siblings());
+      case BulkMessage.Request request when !parent -> {
         site.uploader.onRequest(from, holdings, child ? request : peers.admit(from, request));
         return;
       }
-      case Message.Block block when !child -> {
+      case BulkMessage.Block block when !child -> {
         puller.onBlock(from, block);
         parents.onBlock(from);
       }
-      case Message.Cancel cancel -> site.uploader.cancel(from, cancel.chunk());
+      case BulkMessage.Cancel cancel -> site.uploader.cancel(from, cancel.chunk());
       default -> throw new MalformedException("a bulk message out of place");
     }
     if (!child) {
@@ -280,9 +281,9 @@ final class Swarm implements Holdings.Listener {
         : Neighbour.SILENCE;
   }
 
-  private void onAnswer(Neighbour from, Message answer) {
+  private void onAnswer(Neighbour from, BulkMessage answer) {
     switch (answer) {
-      case Message.Welcome welcome -> {
+      case BulkMessage.Welcome welcome -> {
         if (!holdings.hasManifest()) {
           Decoder.require(ChunkId.of(welcome.manifest()).equals(id), "not the manifest asked for");
           holdings.receiveManifest(welcome.manifest());
@@ -294,7 +295,7 @@ final class Swarm implements Holdings.Listener {
         parents.onWelcome(from);
         meet(from, welcome.siblings());
       }
-      case Message.Refuse refusal -> {
+      case BulkMessage.Refuse refusal -> {
         parents.onRefuse(from, refusal);
         meet(from, refusal.siblings());
         from.close(refusal.busy() ? "it is busy" : "it cannot give this");
@@ -318,7 +319,7 @@ final class Swarm implements Holdings.Listener {
   /** Welcomes or refuses a node that has joined, unless it is worth its while to wait. */
   private void answer(Neighbour joiner) {
     Waiting wait = Objects.requireNonNull(waiting.get(joiner));
-    Message.Join join = wait.join();
+    BulkMessage.Join join = wait.join();
     // Two peers that both lack the manifest would wait for each other.
     boolean hopeless =
         holdings.hasManifest()
@@ -327,18 +328,19 @@ final class Swarm implements Holdings.Listener {
                 && holdings.stored().cardinality() < holdings.size()
             : !holdings.wantsMore() || (!join.asChild() && join.needsManifest());
     if (hopeless) {
-      joiner.send(new Message.Refuse(false, RETRY_MILLIS, List.of()));
+      joiner.send(new BulkMessage.Refuse(false, RETRY_MILLIS, List.of()));
       joiner.close("nothing to give");
     } else if (holdings.hasManifest() && site.now() >= wait.notBefore()) {
       waiting.remove(joiner);
       joiner.markJoined();
       byte[] manifest = join.needsManifest() ? holdings.manifestBytes() : new byte[0];
       if (join.asChild()) {
-        joiner.send(new Message.Welcome(manifest, new BitSet(), children.siblingsOf(joiner.node)));
+        joiner.send(
+            new BulkMessage.Welcome(manifest, new BitSet(), children.siblingsOf(joiner.node)));
         children.tellIfAlone();
       } else {
         puller.add(joiner);
-        joiner.send(new Message.Welcome(manifest, peers.greet(joiner), List.of()));
+        joiner.send(new BulkMessage.Welcome(manifest, peers.greet(joiner), List.of()));
       }
     }
   }
@@ -354,8 +356,8 @@ final class Swarm implements Holdings.Listener {
     holdings.wantAll(forChildren ? forAll : prefetch);
   }
 
-  static @Nullable Neighbour refuse(Link link, Message.Refuse refusal) {
-    link.send(Wire.encode(refusal));
+  static @Nullable Neighbour refuse(Link link, BulkMessage.Refuse refusal) {
+    link.send(BulkWire.encode(refusal));
     link.close();
     return null;
   }

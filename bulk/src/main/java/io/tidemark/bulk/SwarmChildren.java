@@ -1,10 +1,10 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.version.Manifest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ final class SwarmChildren {
     /** Former members, newest first, which may well have everything. */
     final Deque<Node> former = new ArrayDeque<>();
 
-    final Map<Neighbour, Message.Ask> asks = new LinkedHashMap<>();
+    final Map<Neighbour, BulkMessage.Ask> asks = new LinkedHashMap<>();
     final BitSet given = new BitSet();
     long[] givenAt = new long[0];
   }
@@ -55,7 +55,7 @@ final class SwarmChildren {
 
   /** How long a chunk may take to reach all siblings of the child that was given it. */
   static long spreadNanos(Manifest.Chunk chunk, Neighbour link) {
-    Duration least = link.isWide() ? Crossing.PATIENCE : Duration.ofSeconds(1);
+    Duration least = link.isWide() ? LaneLimits.PATIENCE : Duration.ofSeconds(1);
     return least.toNanos() + chunk.bytes() * 200L;
   }
 
@@ -119,13 +119,13 @@ final class SwarmChildren {
         .toList();
   }
 
-  void onAsk(Neighbour child, Message.Ask ask) {
+  void onAsk(Neighbour child, BulkMessage.Ask ask) {
     Decoder.require(ask.chunks().length() <= holdings.size(), "no such chunk");
     Group group = groupOf(child);
     BitSet here = ChunkSets.both(ask.chunks(), holdings.stored());
     BitSet chosen = choose(group, ChunkSets.minus(here, group.given), ask.bytes(), _ -> true);
     long now = site.now();
-    if (chosen.isEmpty() && ask.need() != Message.Need.FRESH && !isCrossing(group, child)) {
+    if (chosen.isEmpty() && ask.need() != BulkMessage.Need.FRESH && !isCrossing(group, child)) {
       chosen =
           choose(
               group,
@@ -133,7 +133,7 @@ final class SwarmChildren {
               ask.bytes(),
               chunk -> now - group.givenAt[chunk] > spreadNanos(holdings.chunk(chunk), child));
     }
-    if (chosen.isEmpty() && ask.need() == Message.Need.STARVED) {
+    if (chosen.isEmpty() && ask.need() == BulkMessage.Need.STARVED) {
       chosen = choose(group, here, ask.bytes(), _ -> true);
     }
     if (!here.isEmpty()) {
@@ -165,7 +165,7 @@ final class SwarmChildren {
    * however long a thin link takes.
    */
   private boolean isCrossing(Group group, Neighbour child) {
-    long since = site.now() - Crossing.PATIENCE.toNanos();
+    long since = site.now() - LaneLimits.PATIENCE.toNanos();
     return child.isWide()
         && group.members.stream()
             .anyMatch(other -> !other.equals(child) && other.account.isActiveSince(since));
@@ -200,7 +200,7 @@ final class SwarmChildren {
     }
     boolean alone =
         !site.self.role().isRoot() && child.node.role() == Role.SUBSCRIBER && count == 1;
-    child.send(new Message.Offer(chunks, alone));
+    child.send(new BulkMessage.Offer(chunks, alone));
   }
 
   private Key keyOf(Node child) {

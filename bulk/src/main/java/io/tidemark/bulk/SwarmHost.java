@@ -1,12 +1,12 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -168,7 +168,7 @@ final class SwarmParents {
       if (candidate.link != null
           && candidate.link.kind == Neighbour.Kind.PARENT
           && candidate.link.isJoined()) {
-        candidate.link.send(new Message.Introduce(List.of()));
+        candidate.link.send(new BulkMessage.Introduce(List.of()));
       }
     }
   }
@@ -208,7 +208,7 @@ final class SwarmParents {
     }
   }
 
-  void onRefuse(Neighbour link, Message.Refuse refusal) {
+  void onRefuse(Neighbour link, BulkMessage.Refuse refusal) {
     Candidate candidate = find(link);
     if (candidate != null) {
       candidate.excused = refusal.busy();
@@ -217,7 +217,7 @@ final class SwarmParents {
     }
   }
 
-  void onOffer(Neighbour link, Message.Offer offer) {
+  void onOffer(Neighbour link, BulkMessage.Offer offer) {
     Candidate candidate = find(link);
     if (candidate != null && candidate.asker != null) {
       candidate.asker.onOffer(offer);
@@ -331,7 +331,7 @@ final class SwarmParents {
    * went on with that one, each would draw a copy of its own.
    */
   private boolean isTurnOfFirstChoices() {
-    return reopenedAt != null && site.now() - reopenedAt < Crossing.PATIENCE.toNanos();
+    return reopenedAt != null && site.now() - reopenedAt < LaneLimits.PATIENCE.toNanos();
   }
 
   private boolean isFarStopgap(Candidate candidate) {

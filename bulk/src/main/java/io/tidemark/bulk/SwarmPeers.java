@@ -108,7 +108,7 @@ final class SwarmPeers {
   }
 
   /** The part of a peer's request to answer. */
-  Message.Request admit(Neighbour peer, Message.Request request) {
+  BulkMessage.Request admit(Neighbour peer, BulkMessage.Request request) {
     return rations.admit(peer, request, peers.keySet());
   }
 
@@ -125,7 +125,7 @@ final class SwarmPeers {
     peers.forEach((peer, told) -> {
       told.chunks.clear(chunk);
       if (peer.isJoined()) {
-        peer.send(new Message.Lack(chunk));
+        peer.send(new BulkMessage.Lack(chunk));
       }
     });
   }
@@ -145,7 +145,7 @@ final class SwarmPeers {
         news.andNot(peer.withheld);
         news.andNot(peer.has);
         if (!news.isEmpty() || satisfied != told.satisfied) {
-          peer.send(new Message.Have(news, satisfied));
+          peer.send(new BulkMessage.Have(news, satisfied));
           told.chunks.or(news);
           told.satisfied = satisfied;
           told.at = now;

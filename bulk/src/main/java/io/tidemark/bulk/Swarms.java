@@ -1,15 +1,15 @@
 package io.tidemark.bulk;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.version.ChunkId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -98,14 +98,14 @@ final class Swarms {
     download.attach(swarm.holdings);
   }
 
-  @Nullable Neighbour accept(Link link, Message.Join join) {
+  @Nullable Neighbour accept(Link link, BulkMessage.Join join) {
     if (site.isClosed() || (!swarms.containsKey(join.manifest()) && !makeRoom())) {
-      return Swarm.refuse(link, new Message.Refuse(!site.isClosed(), 1000, List.of()));
+      return Swarm.refuse(link, new BulkMessage.Refuse(!site.isClosed(), 1000, List.of()));
     }
     return swarm(join.manifest()).accept(link, join);
   }
 
-  Link.Receiver accept(Link link, Message.Lane lane) {
+  Link.Receiver accept(Link link, BulkMessage.Lane lane) {
     Swarm swarm = swarms.get(lane.manifest());
     Lanes lanes = swarm == null ? null : swarm.lanesOf(lane.node());
     if (lanes == null) {

@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Link;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +35,14 @@ final class UnclaimedLink implements Link.Receiver {
       inside.onFrame(frame);
       return;
     }
-    switch (Wire.decode(frame)) {
+    switch (BulkWire.decode(frame)) {
       case null -> {} // Only a later release knows it.
-      case Message.Join join -> {
+      case BulkMessage.Join join -> {
         requireToBe(join.node());
         inside = swarms.accept(link, join);
         site.wake();
       }
-      case Message.Lane lane -> {
+      case BulkMessage.Lane lane -> {
         requireToBe(lane.node());
         inside = swarms.accept(link, lane);
       }

@@ -1,8 +1,8 @@
 package io.tidemark.bulk;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class Uploader {
   private static final class Job {
     final Neighbour to;
     final Holdings from;
-    final Message.BlockId block;
+    final BulkMessage.BlockId block;
     final boolean siblingWaits;
     final long dueAt;
     final long order;
@@ -52,7 +52,7 @@ final class Uploader {
     Job(
         Neighbour to,
         Holdings from,
-        Message.BlockId block,
+        BulkMessage.BlockId block,
         boolean siblingWaits,
         long dueAt,
         long order) {
@@ -96,7 +96,7 @@ final class Uploader {
     this.budget = site.settings.budget().sending();
   }
 
-  void onRequest(Neighbour from, Holdings holdings, Message.Request request) {
+  void onRequest(Neighbour from, Holdings holdings, BulkMessage.Request request) {
     Account account = from.account;
     account.requestedAt = site.now();
     Decoder.require(request.received() <= account.unconfirmed.size(), "confirms blocks never sent");
@@ -112,7 +112,7 @@ final class Uploader {
         from.kind == Neighbour.Kind.PEER
             && from.node.role() == Role.RELAY
             && request.urgency() != Chunks.Fetch.BACKGROUND;
-    for (Message.BlockId block : request.blocks()) {
+    for (BulkMessage.BlockId block : request.blocks()) {
       int chunkBytes = holdings.chunk(block.chunk()).bytes();
       Decoder.require(block.block() < Blocks.count(chunkBytes), "no such block");
       var job = new Job(from, holdings, block, siblingWaits, dueAt, arrivals++);
@@ -193,7 +193,7 @@ final class Uploader {
   private void send(Job job, byte @Nullable [] frame) {
     if (frame == null || job.to.isClosed()) {
       uncount(job);
-      job.to.send(new Message.Lack(job.block.chunk()));
+      job.to.send(new BulkMessage.Lack(job.block.chunk()));
       site.wake();
     } else {
       job.sentAt = site.now();
@@ -221,7 +221,7 @@ final class Uploader {
    * Serves those who are behind first. A node's link is its limit, so it can never make up for time
    * that it has lost, and without this the last finishes long after the rest.
    */
-  private static long leadNanos(Message.Request request, Holdings holdings) {
+  private static long leadNanos(BulkMessage.Request request, Holdings holdings) {
     double lead = (request.held() - holdings.stored().cardinality()) / (holdings.size() + 1.0);
     return Math.clamp((long) (lead * LEAD_NANOS), -MAX_LEAD_NANOS, MAX_LEAD_NANOS);
   }

@@ -3,8 +3,8 @@ package io.tidemark.bulk;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;

@@ -3,11 +3,11 @@ package io.tidemark.bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Fleet.Member;
 import io.tidemark.bulk.Fleet.Table;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ class InstalmentsTest {
     final List<Member> origins;
     final Table table;
     final Chunks.Writer writer;
-    final List<Instalments> fetchers = new ArrayList<>();
+    final List<PartialManifests> fetchers = new ArrayList<>();
     final List<ChunkId> offered = new ArrayList<>();
 
     Night(long seed) {
@@ -146,7 +146,7 @@ class InstalmentsTest {
     night.write(Duration.ofMillis(10));
     night.writer.close();
     night.fleet.sim.runFor(Duration.ofMillis(50));
-    night.fetchers.forEach(Instalments::close);
+    night.fetchers.forEach(PartialManifests::close);
     for (Member origin : night.origins) {
       assertThat(origin.bulk.problem()).isNull();
       origin.bulk.retain(Bulk.VERSIONS_OWNER, Set.of());

@@ -52,7 +52,7 @@ class SwarmFaultsTest {
                 (_, _) -> true,
                 (frame, link) -> {
                   byte[] sent = frame.clone();
-                  if (Wire.decode(frame) instanceof Message.Block) {
+                  if (BulkWire.decode(frame) instanceof BulkMessage.Block) {
                     sent[sent.length - 1] ^= 1;
                     lies.incrementAndGet();
                   }
@@ -106,7 +106,7 @@ class SwarmFaultsTest {
                   env,
                   (_, end) -> end == TappedLink.End.OPENED,
                   (frame, link) -> {
-                    joins.addAndGet(Wire.decode(frame) instanceof Message.Join ? 1 : 0);
+                    joins.addAndGet(BulkWire.decode(frame) instanceof BulkMessage.Join ? 1 : 0);
                     link.send(frame);
                   });
       subscriber.restart().host.starve(Duration.ofSeconds(4));

@@ -102,6 +102,14 @@ public final class ClusterOptions {
     return message;
   }
 
+  /** Whether a command could have named a table, and did not. */
+  static boolean namesNoTable(CommandSpec command) {
+    return command.mixins().values().stream()
+        .anyMatch(mixin ->
+            mixin.userObject() instanceof ClusterOptions options
+                && options.tablesAndSlices().isEmpty());
+  }
+
   public @Nullable UUID logId() {
     return given("--log-id", options -> options.logId);
   }

@@ -40,9 +40,9 @@ import io.tidemark.cli.write.WriteCommand;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.formats.Json;
 import io.tidemark.net.Address;
 import io.tidemark.transfer.Failure;
@@ -153,7 +153,7 @@ public final class Main {
       Map<String, String> environment, PrintWriter out, PrintWriter err, String... args) {
     Map<String, Class<?>> commands = commands();
     String first = args.length > 0 ? args[0] : "";
-    var headStart = new HeadStart();
+    var headStart = new LibraryPreload();
     boolean tls =
         environment.containsKey("TIDEMARK_CREDENTIALS") || List.of(args).contains("--credentials");
     if (first.equals("origin")) {
@@ -236,6 +236,11 @@ public final class Main {
             yield failure.toString();
           }
         };
+    if (failure instanceof RefusedException e
+        && List.of("no_version", "no_such_version").contains(e.code())
+        && ClusterOptions.namesNoTable(command.getCommandSpec())) {
+      message += ". Without --table, this means the table default";
+    }
     message = ClusterOptions.advised(command.getCommandSpec(), message);
     command.getErr().println("tidemark: " + Text.printable(message));
     if (command.getCommand() instanceof Action action && action.json()) {

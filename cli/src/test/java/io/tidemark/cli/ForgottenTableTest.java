@@ -12,6 +12,9 @@ class ForgottenTableTest extends TableStory {
       softly.assertThat(run("sources").out()).contains("table default");
       softly.assertThat(run("set-aside").out()).contains("table default");
       softly.assertThat(origin.run("get", "k").err()).contains("table default");
+      softly.assertThat(origin.run("history", "k").err()).contains("table default");
+      softly.assertThat(origin.run("rollback").err()).contains("table default");
+      softly.assertThat(run("versions").out()).contains("table default");
     });
   }
 }

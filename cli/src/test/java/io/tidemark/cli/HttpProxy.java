@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -33,6 +34,7 @@ final class HttpProxy implements AutoCloseable {
   private final Map<String, Queue<UnaryOperator<byte[]>>> edits = new ConcurrentHashMap<>();
   private final Map<String, Call> seen = new ConcurrentHashMap<>();
   private final Map<String, byte[]> bodies = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<Void>> blocked = new ConcurrentHashMap<>();
   private final Queue<Call> orders = new ConcurrentLinkedQueue<>();
   private volatile String target;
 
@@ -54,6 +56,11 @@ final class HttpProxy implements AutoCloseable {
   /** Runs this before the next request for the path is passed on. */
   void before(String path, Runnable action) {
     before.computeIfAbsent(path, _ -> new ConcurrentLinkedQueue<>()).add(action);
+  }
+
+  /** Hangs up on every request for the path from now on. Completes at the first. */
+  CompletableFuture<Void> block(String path) {
+    return blocked.computeIfAbsent(path, _ -> new CompletableFuture<>());
   }
 
   /** The last request for the path, without its body. */
@@ -89,6 +96,10 @@ final class HttpProxy implements AutoCloseable {
   private void pass(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath();
+      if (blocked.containsKey(path)) {
+        block(path).complete(null);
+        return;
+      }
       next(before, path, () -> {}).run();
       String asked = exchange.getRequestURI().toString();
       seen.put(path, Call.of(exchange.getRequestMethod(), asked));

@@ -7,9 +7,9 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
 import io.tidemark.kafka.Brokers;
+import io.tidemark.kafka.ConnectorProgress;
 import io.tidemark.kafka.Goal;
 import io.tidemark.kafka.SchemaWait;
-import io.tidemark.kafka.Tally;
 import io.tidemark.kafka.Topic;
 import io.tidemark.kafka.TopicEnds;
 import io.tidemark.kafka.TopicFeed;
@@ -28,7 +28,7 @@ class KafkaReusedOffsetsTest extends WithKafka {
     properties.put("bootstrap.servers", kafka.bootstrapServers());
     try (var origins = new Origins(List.of(origin.url()), null);
         var brokers = new Brokers(properties);
-        var tally = new Tally(null)) {
+        var tally = new ConnectorProgress(null)) {
       var feed =
           new TopicFeed(
               "reused",

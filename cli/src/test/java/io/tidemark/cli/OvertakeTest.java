@@ -234,6 +234,8 @@ class OvertakeTest {
       link.before(
           "/v1/export",
           () -> {
+            // It asks this before each copy. One of those would be refused before the table is.
+            link.block("/v1/feeds").join();
             TableStory.done(standby.run("sources", "retire", "tidemark.followed"));
             TableStory.done(standby.run("publish", table, "--at", 0, "--id", "own", "--wait"));
           });

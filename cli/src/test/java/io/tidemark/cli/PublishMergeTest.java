@@ -82,6 +82,32 @@ class PublishMergeTest {
   }
 
   @Test
+  void aLineReplacesItsRowsTagsUnderAPrefix() throws IOException {
+    publish(
+        cut(
+            "rows.jsonl",
+            """
+            {'key': 'ann', 'tags': {'seg:1': '', 'seg:2': ''}}
+            {'key': 'bob', 'tags': {'seg:1': ''}}
+            {'key': 'cy', 'tags': {'seg:1': ''}}
+            """),
+        "--merge");
+    Path job =
+        cut(
+            "rows.jsonl",
+            "{'key': 'ann', 'tags': {'seg:2': '', 'seg:3': ''}}\n{'key': 'bob'}\n{'key': 'nobody'}");
+    assertThat(origin.run("publish", job, "--replace", "seg:").code()).isEqualTo(2);
+    assertThat(origin.run("publish", job, "--merge", "--replace", "").code()).isEqualTo(2);
+    publish(job, "--merge", "--replace", "seg:");
+
+    assertThat(rows())
+        .containsExactlyInAnyOrder(
+            "{'key':'ann','tags':{'cap':'2','score':'1','seg':'','seg:2':'','seg:3':''},'expires':{'score':4000000000,'seg':4000000000}}",
+            "{'key':'bob','tags':{'score':'2'}}",
+            "{'key':'cy','tags':{'city':'Oslo','score':'3','seg:1':''}}");
+  }
+
+  @Test
   void aNightlyBuildKeepsItAndAnEmptyCellIsARemoval() throws IOException {
     Path nightly = cut("rows.jsonl", TABLE.replace("Oslo", "Bergen"));
     publish(

@@ -73,6 +73,52 @@ class RevertTest extends TableStory {
   }
 
   @Test
+  void writesWithNoNameAreRevertedAsTheyAreListedButCannotBeBlocked() throws IOException {
+    create("spend");
+    write("spend", List.of(Change.increment("k", "n", 5)));
+    assertThat(run("writers").out()).contains("(no name)");
+
+    assertThat(origin.run("writers", "block", "(no name)").err()).contains("table freeze");
+    assertThat(
+            run("revert", "--table", "spend", "--writer", "(no name)", "--since", "1h", "--dry-run")
+                .out())
+        .contains("1 rows differ");
+  }
+
+  @Test
+  void aRevertThatLeavesARowPublishesTheOthersAndFails() throws IOException {
+    create("spend");
+    write("spend", List.of(Change.erase("gone")));
+    String junk = "{'op': 'set_tags', 'key': '%s', 'tags': {'v': 'junk'}}";
+    write("etl", junk.formatted("k") + "\n" + junk.formatted("gone"));
+
+    var revert =
+        origin.run("revert", "--table", "spend", "--writer", "etl", "--since", "1h", "--wait");
+
+    assertThat(revert.code()).isOne();
+    assertThat(revert.out()).startsWith("NOT MENDED").contains("gone", "Published version 2");
+    assertThat(tags()).isEqualTo("{'v':'spend'}");
+  }
+
+  @Test
+  void soDoesOneThatLeavesATagToABuild() throws IOException {
+    run("publish", lines("{'key': 'k', 'tags': {'v': 'old'}}"), "--at", 0);
+    run("write", lines("{'op': 'set_tags', 'key': 'k', 'tags': {'v': 'junk'}}"), "--name", "etl");
+    run("cut", "--stamp", dir.resolve("job"));
+    var built = lines("{'key': 'k', 'tags': {'v': 'JUNK'}}");
+    run("publish", built, "--stamp", dir.resolve("job"), "--force", "--wait");
+
+    var revert = origin.run("revert", "--writer", "etl", "--since", "1h", "--wait");
+
+    assertThat(revert.code()).isOne();
+    assertThat(revert.out())
+        .startsWith("NOT MENDED")
+        .contains("--over-builds", "Published version 3");
+    run("revert", "--writer", "etl", "--since", "1h", "--over-builds", "--wait");
+    assertThat(run("get", "k").out()).contains("old");
+  }
+
+  @Test
   void noReadOfThePastShowsWhatWasErasedSince() throws IOException {
     create("spend");
     long before = lastSecond();

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import io.tidemark.cli.local.Jvm;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Reply;
-import io.tidemark.core.Digest;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.formats.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -79,17 +79,10 @@ class StoppedCommandsTest {
   /** Publishes an empty table as far as its commit. */
   private Reply open(Boolean confirms) {
     var request =
-        new PublishRequest(
-            "empty",
-            0,
-            null,
-            null,
-            List.of("t line"),
-            null,
-            Set.of(Guess.values()),
-            false,
-            false,
-            false);
+        PublishRequest.builder(0, List.of("t line"))
+            .id("empty")
+            .force(Set.of(Guess.values()))
+            .build();
     return origin
         .http()
         .open(Call.post("/v1/publish").query("confirms", confirms).json(Json.bytes(request)));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.seed.LogCursors;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -144,7 +144,7 @@ class TableBackupsTest extends SharedTableStory {
       done(restored.run("write", lines("{'op': 'delete', 'key': 'k'}"), "--table", "used"));
       assertThat(restored.run("restore", "--from", backup, "--as", "used").code()).isOne();
       assertThat(restored.run("table", "list").out()).doesNotContainPattern("used.*500/s");
-      assertThat(restored.run("status").out()).contains("none, of the table default");
+      assertThat(restored.run("status").out()).contains("subscribers  by table, below");
     }
   }
 

@@ -52,13 +52,13 @@ class NamedLoadRaceTest {
     origin.close();
   }
 
-  private Bookmarks bookmarks(String name, Consumer<BookmarkedWrite> before) {
+  private LoadBookmarks bookmarks(String name, Consumer<BookmarkedWrite> before) {
     Carrier carrier =
         (call, _, _) -> {
           before.accept(BookmarkedWrite.fromBytes(call.bytes()));
           return CompletableFuture.completedFuture(origin.http().call(call));
         };
-    return new Bookmarks(
+    return new LoadBookmarks(
         name,
         each -> new BookmarkClient(carrier, Duration.ofMinutes(1), each),
         List::of,
@@ -67,7 +67,7 @@ class NamedLoadRaceTest {
 
   /** Returns false if it asks. */
   private boolean load(String name, int lines, Choice choice, Consumer<BookmarkedWrite> before) {
-    Bookmarks bookmarks = bookmarks(name, before);
+    LoadBookmarks bookmarks = bookmarks(name, before);
     try (var input = new Spool()) {
       input.fill(new ByteArrayInputStream(ADD.repeat(lines).getBytes(UTF_8)));
       new NamedLoad(input, null, bookmarks, choice, _ -> {}).save();
@@ -296,7 +296,7 @@ class NamedLoadRaceTest {
       var old = new OneOrigin(copy);
       try (var present = new OneOrigin(dir)) {
         origin = present;
-        Bookmarks goingBack = bookmarks("", beforeSecondPiece(() -> origin = old));
+        LoadBookmarks goingBack = bookmarks("", beforeSecondPiece(() -> origin = old));
         UnnamedLoad.save(input, goingBack, Choice.ASK, _ -> {});
       }
       assertThat(origin).isSameAs(old);

@@ -1,12 +1,12 @@
 package io.tidemark.client;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
-import io.tidemark.store.SharedCap;
 import io.tidemark.store.TableSettings;
+import io.tidemark.store.memory.SharedCap;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,8 +2,6 @@ package io.tidemark.client;
 
 import io.tidemark.client.watch.WatchSource;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -13,7 +11,9 @@ import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.replica.ReplicaSettings;
 import io.tidemark.store.Scan;
 import io.tidemark.store.Table;

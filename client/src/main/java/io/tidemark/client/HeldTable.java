@@ -4,11 +4,11 @@ import static io.tidemark.client.Supervisor.LEAVE_TIME;
 
 import io.tidemark.client.watch.WatchSource;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Health;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.net.SystemClock;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.Observer;

@@ -2,9 +2,9 @@ package io.tidemark.client;
 
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
-import io.tidemark.store.SharedCap;
 import io.tidemark.store.TableSettings;
-import io.tidemark.store.Tmpfs;
+import io.tidemark.store.memory.SharedCap;
+import io.tidemark.store.memory.Tmpfs;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;

@@ -43,11 +43,6 @@ public final class RefusedException extends RuntimeException {
     return new RefusedException(status, code, message, body.toByteArray());
   }
 
-  /** The same refusal, with more said at the end of its message. */
-  public RefusedException adding(String more) {
-    return new RefusedException(status, code, getMessage() + more, body);
-  }
-
   private static String field(byte[] body, String name, String otherwise) {
     try (var in = new JsonFactory().createParser(ObjectReadContext.empty(), body)) {
       boolean object = in.nextToken() == JsonToken.START_OBJECT;

@@ -4,12 +4,12 @@ import io.tidemark.core.TableName;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Disk;
 import io.tidemark.replica.Subscription;
-import io.tidemark.store.LeftState;
 import io.tidemark.store.SharedTables;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableFullException;
-import io.tidemark.store.TableList;
 import io.tidemark.store.TableSettings;
+import io.tidemark.store.file.AgentFiles;
+import io.tidemark.store.file.LeftState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -79,7 +79,7 @@ record SharedFolder(Path path) {
 
   /** Tells readers that no other table will have a file. */
   void promiseOnly(List<String> tables) throws IOException {
-    TableList.keep(path, tables.stream().map(name -> name + SUFFIX).toList());
+    AgentFiles.keep(path, tables.stream().map(name -> name + SUFFIX).toList());
   }
 
   /** Those that can be read. */

@@ -2,7 +2,7 @@ package io.tidemark.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Utf8;
+import io.tidemark.core.codec.Utf8;
 import io.tidemark.core.io.Clock;
 import io.tidemark.replica.Staleness;
 import io.tidemark.store.Row;

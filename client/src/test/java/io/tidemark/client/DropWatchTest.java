@@ -13,7 +13,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
-import io.tidemark.core.VersionStates;
+import io.tidemark.core.version.VersionStates;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -1,8 +1,8 @@
 package io.tidemark.consensus;
 
 import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.core.Rope;
+import io.tidemark.consensus.raft.RaftStatus;
+import io.tidemark.core.codec.Rope;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,5 +29,5 @@ public interface Machine {
   @Nullable CompletableFuture<Rope> snapshot();
 
   /** Called whenever the status has changed. */
-  void onStatus(Status status);
+  void onStatus(RaftStatus status);
 }

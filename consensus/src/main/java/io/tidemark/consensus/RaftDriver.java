@@ -5,9 +5,9 @@ import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Raft;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.consensus.raft.RemovedException;
 import io.tidemark.consensus.raft.Settings;
-import io.tidemark.consensus.raft.Status;
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
@@ -57,7 +57,7 @@ public final class RaftDriver {
     this.settings = settings;
 
     this.machine = machine;
-    this.reporter = new StatusReporter(env.clock(), machine, Status.opening(settings));
+    this.reporter = new StatusReporter(env.clock(), machine, RaftStatus.opening(settings));
   }
 
   /**
@@ -125,7 +125,7 @@ public final class RaftDriver {
   private void reportFailingDisk(String what, Throwable failure) {
     String trouble = what + " (" + Failures.describe(failure) + ")";
     reporter.report(
-        Status.unopened(settings, "its disk, which fails", Map.of(settings.self(), trouble)));
+        RaftStatus.unopened(settings, "its disk, which fails", Map.of(settings.self(), trouble)));
   }
 
   private @Nullable Void onUnopened(Throwable failure) {
@@ -232,7 +232,7 @@ public final class RaftDriver {
   }
 
   /** Safe on any thread. */
-  public Status status() {
+  public RaftStatus status() {
     return reporter.status();
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.consensus;
 
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Committed;
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Event;
@@ -9,12 +10,11 @@ import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
 import io.tidemark.consensus.raft.Output;
 import io.tidemark.consensus.raft.Raft;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Snapshot;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
@@ -265,7 +265,7 @@ final class Running implements Output, Links.Inbox {
     settleDue = false;
     tie();
     raft.flush();
-    for (Write write; (write = raft.nextWrite()) != null; ) {
+    for (DiskWrite write; (write = raft.nextWrite()) != null; ) {
       begin(write);
     }
     // The machine hears that it no longer leads before it is given another leader's entries.
@@ -287,7 +287,7 @@ final class Running implements Output, Links.Inbox {
     }
   }
 
-  private void begin(Write write) {
+  private void begin(DiskWrite write) {
     offload(
         () -> journal.write(write),
         failure -> {
@@ -366,7 +366,7 @@ final class Running implements Output, Links.Inbox {
   }
 
   private void report() {
-    Status last = reporter.status();
+    RaftStatus last = reporter.status();
     long now = env.clock().nanos();
     if (now >= statusAt
         || last.term() != raft.term()

@@ -1,7 +1,7 @@
 package io.tidemark.consensus;
 
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.consensus.raft.Status;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.io.Clock;
 import java.time.Duration;
 import java.util.Objects;
@@ -18,28 +18,28 @@ final class StatusReporter {
 
   private final Clock clock;
   private final Machine machine;
-  private volatile Status status;
+  private volatile RaftStatus status;
   private @Nullable String loggedWait;
   private long quietUntil;
   private long loggedVersion;
 
-  StatusReporter(Clock clock, Machine machine, Status first) {
+  StatusReporter(Clock clock, Machine machine, RaftStatus first) {
     this.status = first;
     this.clock = clock;
     this.machine = machine;
     this.quietUntil = clock.nanos() + QUIET_WAIT.toNanos();
   }
 
-  Status status() {
+  RaftStatus status() {
     return status;
   }
 
-  void report(Status next) {
+  void report(RaftStatus next) {
     String wait = next.waitingFor();
     if (wait != null && !wait.equals(loggedWait) && clock.nanos() > quietUntil) {
       loggedWait = wait;
       quietUntil = clock.nanos() + QUIET_WAIT.toNanos();
-      if (wait.equals(Status.TO_BE_ADDED)) {
+      if (wait.equals(RaftStatus.TO_BE_ADDED)) {
         LOG.info("Waiting for {}", wait);
       } else {
         LOG.warn(
@@ -48,7 +48,7 @@ final class StatusReporter {
             wait);
       }
     }
-    Status before = status;
+    RaftStatus before = status;
     if (next.equals(before)) {
       return;
     }

@@ -1,7 +1,7 @@
 package io.tidemark.consensus;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Link;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.Fleet.Origin;
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import java.util.ArrayList;

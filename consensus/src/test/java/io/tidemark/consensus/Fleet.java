@@ -4,12 +4,12 @@ import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.consensus.raft.Message;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.consensus.raft.Settings;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;
@@ -251,7 +251,7 @@ final class Fleet {
       return driver != null && host.isUp() && !host.isPaused();
     }
 
-    Status status() {
+    RaftStatus status() {
       return driver.status();
     }
 
@@ -276,7 +276,7 @@ final class Fleet {
     }
 
     @Override
-    public void onStatus(Status status) {
+    public void onStatus(RaftStatus status) {
       if (status.leading()) {
         send();
       }

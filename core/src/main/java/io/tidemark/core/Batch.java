@@ -1,6 +1,12 @@
 package io.tidemark.core;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.source.CursorBook;
+import io.tidemark.core.source.Cursors;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

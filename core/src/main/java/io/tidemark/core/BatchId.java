@@ -1,5 +1,8 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+
 /** Tells a batch from one at the same positions in another history of its log. */
 public record BatchId(long chain, long savedAtMillis) {
   public static BatchId of(Batch batch) {

@@ -1,5 +1,9 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchIndex {
   /** The outline, and the place in the whole batch of each change that is held. */
-  private record Places(Outline outline, int[] ofChange) {}
+  private record Places(BatchOutline outline, int[] ofChange) {}
 
   private static final int OWN_BYTES = 1000;
   private static final int BYTES_A_CHANGE = 21;

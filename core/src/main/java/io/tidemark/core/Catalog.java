@@ -1,5 +1,17 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MissingFeatureException;
+import io.tidemark.core.codec.UnknownFields;
+import io.tidemark.core.fleet.HeldState;
+import io.tidemark.core.fleet.Invitation;
+import io.tidemark.core.fleet.Rendezvous;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
+import io.tidemark.core.version.VersionState;
+import io.tidemark.core.version.VersionStates;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

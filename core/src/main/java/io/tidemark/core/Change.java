@@ -1,5 +1,10 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.Utf8;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.Made;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -21,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     saved, 0. A change's encoding and equality leave it out
  * @param ttl the seconds that its tags are to last from when it is saved, or 0. The log holds none:
  *     see {@link #countedFrom}
- * @param exact whether it is a saved increment that follows {@link ExactSum}. Those that were saved
+ * @param exact whether it is a saved increment that follows {@code ExactSum}. Those that were saved
  *     before {@link Features#RELEASE_5} take any other value for 0, and saturate. Only {@link
  *     #encodeSaved} keeps it, and equality leaves it out
  */

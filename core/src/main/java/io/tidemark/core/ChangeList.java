@@ -1,5 +1,7 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,5 +1,10 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+
 /**
  * The stretch of the log that one leader wrote. Histories part only where an epoch begins.
  *
@@ -20,7 +25,7 @@ public record Epoch(long id, long firstIndex, long after) {
   }
 
   /** As release 0.3.0 stored the start of an origin. */
-  void encodeStart(Encoder out) {
+  public void encodeStart(Encoder out) {
     out.varint(after).i64(id);
   }
 

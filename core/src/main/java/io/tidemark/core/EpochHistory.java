@@ -1,5 +1,8 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;

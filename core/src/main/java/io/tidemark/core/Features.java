@@ -1,5 +1,9 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.MissingFeatureException;
+import io.tidemark.core.fleet.NodeInfo;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -56,6 +60,10 @@ public final class Features {
   /** Those that a record names. */
   public static List<String> read(FieldReader record) {
     List<String> names = record.strings(FIELD);
+    if (names.equals(SUPPORTED)) {
+      // Nearly every report of a fleet names these, and an origin keeps them all.
+      return SUPPORTED;
+    }
     names.forEach(
         name -> Decoder.require(NAME.matcher(name).matches(), "a malformed name of a feature"));
     return names;

@@ -2,6 +2,8 @@ package io.tidemark.core;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 
 /**
  * The hash tree over one batch's changes. Each of its 64 leaves covers one group's changes, in

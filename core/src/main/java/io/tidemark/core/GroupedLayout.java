@@ -2,6 +2,8 @@ package io.tidemark.core;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import java.util.List;
 
 /**
@@ -11,8 +13,8 @@ import java.util.List;
  *   <li>A zero, with which no {@link PlainLayout} begins, and the kind of chain.
  *   <li>The {@link Selection} that it holds.
  *   <li>The whole batch's {@link CursorMove}.
- *   <li>The {@link Outline}. If groups are left out, the group at each position follows, and a hash
- *       of all the changes. Without the outline, one hash stands for all three.
+ *   <li>The {@link BatchOutline}. If groups are left out, the group at each position follows, and a
+ *       hash of all the changes. Without the outline, one hash stands for all three.
  *   <li>If groups are left out, the proof: see {@link GroupTree}.
  *   <li>The {@link ChangeList}.
  * </ol>
@@ -45,7 +47,7 @@ final class GroupedLayout {
     var summary = new Encoder();
     move.encode(summary);
     var out = start(Selection.WHOLE, 256).bytes(summary.array(), 0, summary.length());
-    ChangeList.encode(writes, move.time(), out.bytes(Outline.encode(writes, move)));
+    ChangeList.encode(writes, move.time(), out.bytes(BatchOutline.encode(writes, move)));
     return out;
   }
 
@@ -103,8 +105,8 @@ final class GroupedLayout {
     return CursorMove.decode(move.fork(), after + count);
   }
 
-  Outline outline(long after) {
-    return new Outline(outline.fork(), after, count, move(after));
+  BatchOutline outline(long after) {
+    return new BatchOutline(outline.fork(), after, count, move(after));
   }
 
   /** The same bytes, whichever selection that covers it they are cut from. */

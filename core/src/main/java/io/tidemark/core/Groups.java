@@ -1,5 +1,8 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.Manifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;

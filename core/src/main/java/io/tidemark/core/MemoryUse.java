@@ -1,5 +1,8 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+
 /**
  * What a host's table takes outside the heap.
  *

@@ -2,6 +2,10 @@ package io.tidemark.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+
 /**
  * A node as others know it.
  *

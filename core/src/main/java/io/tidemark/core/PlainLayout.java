@@ -1,5 +1,11 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.PositionalCursors;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;

@@ -1,5 +1,9 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.HexFormat;
 
 /**

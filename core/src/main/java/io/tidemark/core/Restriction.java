@@ -2,6 +2,9 @@ package io.tidemark.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;

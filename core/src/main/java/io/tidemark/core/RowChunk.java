@@ -1,5 +1,13 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.ChunkPacker;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.PackedChunk;
+import io.tidemark.core.row.UnpackedChunk;
+import io.tidemark.core.version.Footprint;
+
 /**
  * The unpacked content of a table's chunk: entries for the shards from {@code firstShard} up to
  * {@code endShard}, in shard order, each key at most once.
@@ -34,7 +42,7 @@ public record RowChunk(int firstShard, int endShard, byte[] entries, int length)
     EDIT
   }
 
-  static final Kind[] KINDS = Kind.values();
+  public static final Kind[] KINDS = Kind.values();
 
   public RowChunk(int firstShard, int endShard, byte[] entries) {
     this(firstShard, endShard, entries, entries.length);

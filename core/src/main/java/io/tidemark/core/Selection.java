@@ -1,5 +1,10 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+
 /**
  * The part of the log that a node takes, or that a batch holds.
  *

@@ -2,6 +2,8 @@ package io.tidemark.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Comparator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,5 +1,7 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
 import java.util.regex.Pattern;
 

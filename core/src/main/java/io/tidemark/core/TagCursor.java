@@ -1,5 +1,11 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.TimedNumbers;
 import java.util.Arrays;
 
 /** Walks encoded {@link Tags} in place. Reusable, so that a walk makes no garbage. */
@@ -142,7 +148,7 @@ public final class TagCursor {
   }
 
   /** The value and deadline as {@link TimedNumbers#parse} gives them. */
-  long number() {
+  public long number() {
     return TimedNumbers.parse(array, valueOffset, valueLength(), deadline);
   }
 

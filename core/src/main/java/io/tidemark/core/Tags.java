@@ -2,6 +2,11 @@ package io.tidemark.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.Utf8;
+import io.tidemark.core.row.Deadlines;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;

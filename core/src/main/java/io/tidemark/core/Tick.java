@@ -1,5 +1,10 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.UnknownFields;
+
 /**
  * Proof of the head: at {@code atNanos}, no change past {@code position} had been saved.
  *

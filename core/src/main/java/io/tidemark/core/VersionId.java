@@ -1,5 +1,8 @@
 package io.tidemark.core;
 
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+
 /**
  * Names one published table. Its number alone does not, as origins that have lost a version give
  * that number to the next build.

@@ -1,6 +1,9 @@
 package io.tidemark.core;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Made;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -5,6 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.row.PackedChunk;
+import io.tidemark.core.version.Manifest;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -7,6 +7,8 @@ import static io.tidemark.core.EpochHistory.Relation.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

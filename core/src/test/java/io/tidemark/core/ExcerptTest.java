@@ -3,6 +3,10 @@ package io.tidemark.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.source.Cursors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.RowEditor.Outcome;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Made;
+import io.tidemark.core.row.RowDraft;
+import io.tidemark.core.row.RowEditor;
+import io.tidemark.core.row.RowEditor.Outcome;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayDeque;

@@ -2,6 +2,14 @@ package io.tidemark.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.fleet.HeldState;
+import io.tidemark.core.fleet.Invitation;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.VersionState;
+import io.tidemark.core.version.VersionStates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

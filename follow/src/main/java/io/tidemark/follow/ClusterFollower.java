@@ -7,8 +7,8 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.write.WriteSender;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Failures;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
@@ -259,11 +259,11 @@ public final class ClusterFollower {
     if (shutOut.isString()) {
       throw new Failure(shutOut.asString());
     }
-    Baseline state = Baseline.take(upstream);
+    FollowedState state = FollowedState.take(upstream);
     try {
       copying.bookmarks().list(state.position(), state.bookmarks());
       copying.copy(upstream.look(), state.position(), false);
-      long at = Baseline.takeCut(origins, state.cut()).path("position").asLong();
+      long at = FollowedState.takeCut(origins, state.cut()).path("position").asLong();
       Tables.DirectWrites direct =
           options.dropDirectWrites() ? Tables.DirectWrites.NONE : tables.directWrites(taken);
       Map<String, Long> stamped = stampByOffsets(state);
@@ -284,7 +284,7 @@ public final class ClusterFollower {
     }
   }
 
-  private void release(Baseline state) {
+  private void release(FollowedState state) {
     state.releaseAt(origins);
     state.releaseAt(upstream.origins());
   }
@@ -293,7 +293,7 @@ public final class ClusterFollower {
    * Null if a position will do. Offsets misplace a replayed record and one from before a rewind, so
    * they serve only where a connector here is ahead, and only while there is neither.
    */
-  private @Nullable Map<String, Long> stampByOffsets(Baseline state) {
+  private @Nullable Map<String, Long> stampByOffsets(FollowedState state) {
     Map<String, Long> here = offsets();
     if (!Objects.equals(here.remove(Copy.SOURCE), state.position())) {
       throw new UnavailableException("another follower went on during a reload", null);

@@ -6,10 +6,10 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.client.write.WriteSender;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Epoch;
-import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.TakeoverStatus;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.WholeLines;
 import io.tidemark.transfer.backup.Seeding;
@@ -31,10 +31,10 @@ final class Copier {
   private final RunBookmarks runs;
   private final Reaches reaches;
   private final NamedWriters writers;
-  private final Standings standings;
+  private final TakeoverStatuses standings;
 
-  private List<Standing> present = List.of();
-  private @Nullable List<Standing> sent;
+  private List<TakeoverStatus> present = List.of();
+  private @Nullable List<TakeoverStatus> sent;
   private Place place;
 
   /**
@@ -48,7 +48,7 @@ final class Copier {
       ClusterFollower.Options options) {
     var here = new Upstream(origins);
     Upstream.Look own = here.look();
-    standings = new Standings(here.followedStandings(own), own.sources());
+    standings = new TakeoverStatuses(here.followedStandings(own), own.sources());
     reaches = new Reaches(own.sources());
     writers = new NamedWriters(upstream, own);
     this.upstream = upstream;
@@ -93,7 +93,7 @@ final class Copier {
       Upstream.Look later = upstream.look();
       present = upstream.standings(later);
       var stretch =
-          new Stretch(piece -> {
+          new FollowedRange(piece -> {
             if (repeatsWait && piece.stream().anyMatch(LoggedChange::repeated)) {
               throw new UnavailableException(
                   "a record with an old offset waits for the new table", null);
@@ -128,10 +128,10 @@ final class Copier {
     if (!piece.isEmpty() && piece.getLast().position() != through) {
       throw new Failure("the followed log has a gap after position " + position);
     }
-    List<Write> writes = Stretch.writes(piece);
+    List<Write> writes = FollowedRange.writes(piece);
     Place end = piece.isEmpty() ? place : Place.after(piece);
     List<Cursors.Writer> numbers = writers.take(piece, through);
-    List<Standing> due = standings.take(look, later, present, through);
+    List<TakeoverStatus> due = standings.take(look, later, present, through);
     var copy =
         new Copy(
             look.log(),

@@ -1,7 +1,7 @@
 package io.tidemark.follow;
 
 import io.tidemark.api.write.EvictedNames;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.tidemark.follow;
 
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

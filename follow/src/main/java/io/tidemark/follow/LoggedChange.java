@@ -1,9 +1,9 @@
 package io.tidemark.follow;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.Lines;

@@ -2,7 +2,7 @@ package io.tidemark.follow;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Epochs;
-import io.tidemark.core.SourcePast;
+import io.tidemark.core.source.SourcePast;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -4,7 +4,7 @@ import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.EvictedNames;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.transfer.Replies;
 import java.time.Duration;
 import java.util.HashMap;

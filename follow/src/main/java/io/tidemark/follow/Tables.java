@@ -63,7 +63,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
     JsonNode seed = get("/v1/seed").path("seed");
     if (!seed.isObject()) {
       upstream.origins().choosingLog(true);
-      Baseline first = Baseline.take(upstream);
+      FollowedState first = FollowedState.take(upstream);
       if (upstream.look().version() != first.version()) {
         first.releaseAt(upstream.origins());
         throw new UnavailableException(
@@ -122,7 +122,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
    * @param at the position here at which the copy stood at the state's position there
    * @param offsets null if the table holds every change up to that position
    */
-  void publish(Baseline state, long at, @Nullable Map<String, Long> offsets, DirectWrites direct)
+  void publish(
+      FollowedState state, long at, @Nullable Map<String, Long> offsets, DirectWrites direct)
       throws IOException {
     progress.accept(
         "copying version %d at position %d".formatted(state.version(), state.position()));
@@ -161,7 +162,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
    * A rollback there is first one here, which stops the bad build at once. Its table alone would
    * wait until that build had reached everyone.
    */
-  private void undoFirst(Baseline state) {
+  private void undoFirst(FollowedState state) {
     long restored = upstream.rollbackOf(upstream.look(), state.version());
     Taken taken = Taken.read(origins);
     Long to = taken.numbers().get(restored);
@@ -183,7 +184,7 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
   }
 
   /** False if the followed cluster no longer has that state. */
-  private boolean download(Baseline state, Path file) throws IOException {
+  private boolean download(FollowedState state, Path file) throws IOException {
     try (StateExport export = StateExport.open(upstream.origins(), state.captured());
         var out = Files.newOutputStream(file)) {
       if (export != null) {

@@ -35,7 +35,7 @@ record Taken(
   static final int RECENT = 16;
 
   /** The id under which a table is published here. */
-  static String id(Baseline state, String identity, long settled) {
+  static String id(FollowedState state, String identity, long settled) {
     return "%s-v%s-at-%s-of-%s-here-%s"
         .formatted(Copy.SEED, state.version(), state.position(), identity, settled);
   }

@@ -8,10 +8,10 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Holders;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Span;
-import io.tidemark.core.Standing;
+import io.tidemark.core.source.Holders;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.Span;
+import io.tidemark.core.source.TakeoverStatus;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import java.net.URI;
@@ -207,30 +207,30 @@ public final class Upstream {
   }
 
   /** Of its sources and those of its feeds, the ones of which there is anything to say. */
-  List<Standing> standings(Look look) {
-    var all = new TreeMap<String, Standing>();
+  List<TakeoverStatus> standings(Look look) {
+    var all = new TreeMap<String, TakeoverStatus>();
     var feeds = new HashMap<String, String>();
     // First, or a takeover there could move a feed from one answer to the other unseen.
-    List<Standing> third = look.follows() ? followedStandings(look) : List.of();
+    List<TakeoverStatus> third = look.follows() ? followedStandings(look) : List.of();
     for (JsonNode feed : get(look.origin(), "/v1/feeds").path("feeds")) {
       if (feed.path("sources").isEmpty() && !feed.path("name").asString().equals(Copy.SOURCE)) {
-        Standing bare = Standing.ofBareFeed(feed.path("name").asString());
+        TakeoverStatus bare = TakeoverStatus.ofBareFeed(feed.path("name").asString());
         all.put(bare.source(), bare);
       }
       feed.path("sources")
           .forEach(name -> feeds.put(name.asString(), feed.path("name").asString()));
     }
-    feeds.forEach((name, feed) -> all.put(name, new Standing(name, feed, 0, 0, -1)));
+    feeds.forEach((name, feed) -> all.put(name, new TakeoverStatus(name, feed, 0, 0, -1)));
     for (Source each : look.sources()) {
       long startedBy = each.startedBy();
       if (each.unresolved() > 0 || startedBy > 0) {
         String feed = feeds.getOrDefault(each.name(), "");
         all.put(
             each.name(),
-            new Standing(each.name(), feed, each.unresolved(), startedBy, each.floor()));
+            new TakeoverStatus(each.name(), feed, each.unresolved(), startedBy, each.floor()));
       }
     }
-    for (Standing there : third) {
+    for (TakeoverStatus there : third) {
       all.merge(there.source(), there, Upstream::joined);
     }
     all.remove(Copy.SOURCE); // It may itself follow a cluster.
@@ -238,18 +238,18 @@ public final class Upstream {
   }
 
   /** Those that it has saved of the cluster that it follows. */
-  List<Standing> followedStandings(Look look) {
+  List<TakeoverStatus> followedStandings(Look look) {
     return get(look.origin(), "/v1/following")
         .path("standings")
         .valueStream()
-        .map(each -> Replies.as(Standing.class, each))
+        .map(each -> Replies.as(TakeoverStatus.class, each))
         .toList();
   }
 
   /** A cluster's own standing of a source, with that which it would take over from a third. */
-  private static Standing joined(Standing own, Standing third) {
-    Standing start = third.startsInBuild() ? third : own;
-    return new Standing(
+  private static TakeoverStatus joined(TakeoverStatus own, TakeoverStatus third) {
+    TakeoverStatus start = third.startsInBuild() ? third : own;
+    return new TakeoverStatus(
         own.source(),
         own.feed().isEmpty() ? third.feed() : own.feed(),
         own.unresolved() + third.unresolved(),

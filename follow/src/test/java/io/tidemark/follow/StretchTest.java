@@ -18,7 +18,7 @@ class StretchTest {
   private static List<Long> cut(LongFunction<LoggedChange> log) {
     var ends = new ArrayList<Long>(List.of(0L));
     var stretch =
-        new Stretch(piece -> {
+        new FollowedRange(piece -> {
           assertThat(piece.size()).isBetween(1, Limits.WRITE_CHANGES);
           assertThat(piece.getFirst().position()).isEqualTo(ends.getLast() + 1);
           ends.add(piece.getLast().position());

@@ -2,7 +2,7 @@ package io.tidemark.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;

@@ -3,10 +3,10 @@ package io.tidemark.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Made;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.Made;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

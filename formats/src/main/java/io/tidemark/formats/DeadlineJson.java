@@ -2,9 +2,9 @@ package io.tidemark.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;

@@ -1,8 +1,8 @@
 package io.tidemark.formats;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
+import io.tidemark.core.codec.Encoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,6 @@
 package io.tidemark.formats;
 
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 
 /** A list of floats as one tag's value: IEEE 754 floats of 32 bits, little-endian. */
 public final class PackedFloats {

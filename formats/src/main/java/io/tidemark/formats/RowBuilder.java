@@ -1,11 +1,11 @@
 package io.tidemark.formats;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.RowLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -26,6 +26,9 @@ public final class RowBuilder {
   /** What the words of a copy may reach past its start. */
   private static final int SLACK_BYTES = 2 * SHORT_BYTES;
 
+  /** Takes the place in {@link #order} of a tag that is left out. */
+  private static final long REPEAT = -1;
+
   private final Encoder piece = new Encoder(64);
 
   /** The tags, each encoded, in the order in which they came. */
@@ -45,6 +48,8 @@ public final class RowBuilder {
   private long commonDeadline = Deadlines.NEVER;
   private int marks;
   private boolean inOrder;
+  private boolean idsMayRepeat;
+  private boolean hasRepeats;
 
   /** For rows within the limit. */
   public RowBuilder() {
@@ -64,6 +69,7 @@ public final class RowBuilder {
     piece.length(0);
     marks = 0;
     inOrder = false;
+    idsMayRepeat = false;
     deadlines.clear();
     commonDeadline = Deadlines.NEVER;
     return this;
@@ -166,6 +172,13 @@ public final class RowBuilder {
     inOrder = true;
   }
 
+  /**
+   * Lets this row repeat a tag that has no value and no deadline of its own, as a list of ids may.
+   */
+  public void allowRepeatedIds() {
+    idsMayRepeat = true;
+  }
+
   /** Appends the encoded row. */
   public void writeRow(byte[] key, Encoder out) {
     Limits.check("a key", key.length, Limits.KEY_BYTES);
@@ -217,10 +230,12 @@ public final class RowBuilder {
     for (int i = 0; i < count; i++) {
       order[i] = i;
     }
+    hasRepeats = false;
     sort(0, count, 0, numberBits);
+    int kept = hasRepeats ? dropRepeats(count) : count;
     byte[] to = out.reserve(bounds[2 * count] + SLACK_BYTES);
     int at = out.length();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < kept; i++) {
       int tag = (int) (order[i] & RowLayout.mask(numberBits));
       int start = bounds[2 * tag];
       int length = bounds[2 * tag + 2] - start;
@@ -275,9 +290,33 @@ public final class RowBuilder {
       if (runEnd(i, to, numberBits) > i + 1) {
         int tag = (int) (order[i] & RowLayout.mask(numberBits));
         byte[] name = Arrays.copyOfRange(text, nameStart(tag), bounds[2 * tag + 1]);
-        throw new FormatException("the tag " + BytesJson.quote(name) + " is given twice");
+        int next = (int) (order[i + 1] & RowLayout.mask(numberBits));
+        if (!idsMayRepeat
+            || hasValue(tag)
+            || hasValue(next)
+            || deadlines.containsKey(ByteBuffer.wrap(name))) {
+          throw new FormatException("the tag " + BytesJson.quote(name) + " is given twice");
+        }
+        order[i] = REPEAT;
+        hasRepeats = true;
       }
     }
+  }
+
+  /** An empty value is only its length, of one byte. */
+  private boolean hasValue(int tag) {
+    return bounds[2 * tag + 2] - bounds[2 * tag + 1] > 1;
+  }
+
+  /** Returns how many tags are left. */
+  private int dropRepeats(int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if (order[i] != REPEAT) {
+        order[kept++] = order[i];
+      }
+    }
+    return kept;
   }
 
   private int runEnd(int first, int to, int numberBits) {

@@ -2,9 +2,9 @@ package io.tidemark.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;

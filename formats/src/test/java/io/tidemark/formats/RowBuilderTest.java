@@ -3,7 +3,8 @@ package io.tidemark.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Encoder;
+import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -45,6 +46,30 @@ class RowBuilderTest {
       assertThat(builder.tags().encoded()).isEqualTo(expected.toBytes());
 
       builder.put(name, name);
+      assertThatThrownBy(builder::tags).hasMessageContaining("is given twice");
+    }
+  }
+
+  @Test
+  void anIdMayRepeatUnlessOneOfThemHasAValueOrIsARemoval() {
+    var builder = new RowBuilder();
+    byte[] none = {};
+    for (int round = 0; round < 300; round++) {
+      var expected = new Tags.Builder();
+      builder.clear().allowRepeatedIds();
+      byte[] name = {};
+      for (int left = 1 + random.nextInt(1 << random.nextInt(9)); left > 0; left--) {
+        name = random.nextBoolean() ? name : near(name);
+        builder.put(name, none);
+        expected.put(name, none);
+      }
+      assertThat(builder.tags()).isEqualTo(expected.build());
+
+      if (random.nextBoolean()) {
+        builder.put(name, new byte[] {1});
+      } else {
+        builder.remove(name);
+      }
       assertThatThrownBy(builder::tags).hasMessageContaining("is given twice");
     }
   }

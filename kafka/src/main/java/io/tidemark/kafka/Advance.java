@@ -1,9 +1,9 @@
 package io.tidemark.kafka;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.kafka.records.Parsed;
 import java.util.ArrayList;

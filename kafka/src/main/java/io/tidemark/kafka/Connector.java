@@ -69,7 +69,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private final Locator locator;
   private final Isolation isolation;
   private final GroupOffsets groupOffsets;
-  private final Pauses pauses = new Pauses();
+  private final PausedPartitions pauses = new PausedPartitions();
   private final FreshPolls polls = new FreshPolls(System::nanoTime, this::poll, this::save);
 
   /**
@@ -82,7 +82,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
   private final Map<TopicPartition, CompletableFuture<Located>> locating = new HashMap<>();
 
   /** The leaders that have answered since their partitions' last writes. */
-  private final Map<TopicPartition, Leader> alive = new ConcurrentHashMap<>();
+  private final Map<TopicPartition, PartitionLeader> alive = new ConcurrentHashMap<>();
 
   /** How often in a row the consumer has taken another broker for a partition's leader. */
   private final Map<TopicPartition, Integer> disputes = new HashMap<>();
@@ -210,7 +210,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     paused.retainAll(Set.copyOf(layout.online()));
     if (!paused.isEmpty()) {
       groupOffsets.resume(paused);
-      Map<String, SourceStanding> standings = feed.standings();
+      Map<String, ConnectorSourceStatus> standings = feed.standings();
       feed.topic()
           .leadersOf(paused, layout)
           .forEach((id, leader) ->
@@ -319,7 +319,7 @@ public final class Connector implements ConsumerRebalanceListener, AutoCloseable
     Map.copyOf(active)
         .forEach((id, partition) -> {
           OffsetAndMetadata next = records.nextOffsets().get(id);
-          Leader present = alive.remove(id);
+          PartitionLeader present = alive.remove(id);
           if (present != null && present.epoch() > partition.leader().epoch()) {
             forget(List.of(id));
           } else if (present != null || next != null) {

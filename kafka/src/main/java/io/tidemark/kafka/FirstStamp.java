@@ -25,7 +25,7 @@ final class FirstStamp {
   private FirstStamp() {}
 
   /** The first offset that may have named another record for the job; empty if none can have. */
-  static OptionalLong doubt(Leader leader, SourceStanding standing) {
+  static OptionalLong doubt(PartitionLeader leader, ConnectorSourceStatus standing) {
     if (!standing.isUnchecked()) {
       return OptionalLong.empty();
     }
@@ -43,7 +43,7 @@ final class FirstStamp {
    * Only a broker's timestamp shows that, as on a transaction's marker. A producer's can be any
    * time: a backfill's are weeks old when they are written.
    */
-  private static boolean wasWrittenBy(Leader leader, long offset, long millis) {
+  private static boolean wasWrittenBy(PartitionLeader leader, long offset, long millis) {
     if (offset >= leader.end()) {
       return false;
     }
@@ -61,15 +61,15 @@ final class FirstStamp {
 
   /** Marks every such source of the topic, so that one answer covers them all. */
   static Failure ask(TopicFeed feed) {
-    Map<String, SourceStanding> standings = feed.standings();
+    Map<String, ConnectorSourceStatus> standings = feed.standings();
     List<TopicPartition> online = feed.topic().confirm().online();
     var doubts = new TreeMap<String, Long>();
     feed.topic()
         .leadersOf(online)
         .forEach((id, found) -> {
-          SourceStanding standing = standings.get(feed.source(id));
+          ConnectorSourceStatus standing = standings.get(feed.source(id));
           if (standing != null && standing.isUnchecked()) {
-            Leader leader = Failures.join(found);
+            PartitionLeader leader = Failures.join(found);
             doubt(leader, standing)
                 .ifPresent(offset -> {
                   doubts.put(feed.source(id), offset);

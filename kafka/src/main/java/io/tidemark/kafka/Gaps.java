@@ -32,7 +32,7 @@ final class Gaps {
   /**
    * The offsets above {@code after}, up to {@code through}, that Kafka has dropped, in order.
    *
-   * @param leader as {@link Leader#fetch}
+   * @param leader as {@link PartitionLeader#fetch}
    */
   static Deque<Range> dropped(
       LongFunction<@Nullable PartitionData> leader,

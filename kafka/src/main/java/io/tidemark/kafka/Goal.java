@@ -51,7 +51,7 @@ public final class Goal {
               .toList());
       return false;
     }
-    Map<String, SourceStanding> standings = feed.standings();
+    Map<String, ConnectorSourceStatus> standings = feed.standings();
     // Whoever holds a partition may not yet know that Kafka has reused its source's offsets.
     return reachesEnds(standings)
         && feed.topic().allLeaders().stream()
@@ -59,10 +59,10 @@ public final class Goal {
                 new Partition(feed, leader, standings.get(feed.source(leader.id()))).isInKafka());
   }
 
-  private boolean reachesEnds(Map<String, SourceStanding> standings) {
+  private boolean reachesEnds(Map<String, ConnectorSourceStatus> standings) {
     return ends.entrySet().stream()
         .allMatch(end -> {
-          SourceStanding standing = standings.get(feed.source(end.getKey()));
+          ConnectorSourceStatus standing = standings.get(feed.source(end.getKey()));
           return standing != null
               && end.getValue().state() == CompletableFuture.State.SUCCESS
               && standing.offset() >= end.getValue().resultNow() - 1;

@@ -43,7 +43,7 @@ public final class Isolation {
   }
 
   /** Notes a contact with the leaders of those of the consumer's partitions that have one. */
-  void contacted(Map<TopicPartition, CompletableFuture<Leader>> leaders) {
+  void contacted(Map<TopicPartition, CompletableFuture<PartitionLeader>> leaders) {
     misses.keySet().retainAll(leaders.keySet());
     if (missesALeader() && hasRelief.isDone()) {
       hasRelief =
@@ -100,7 +100,7 @@ public final class Isolation {
     return refusal.code().equals("no_such_table");
   }
 
-  private static boolean allAnswer(Collection<CompletableFuture<Leader>> leaders) {
+  private static boolean allAnswer(Collection<CompletableFuture<PartitionLeader>> leaders) {
     return leaders.stream()
         .allMatch(leader -> leader.handle((_, failure) -> failure == null).join());
   }

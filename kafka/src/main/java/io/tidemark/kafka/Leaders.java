@@ -81,7 +81,7 @@ final class Leaders {
    *
    * @param replicas the brokers that are believed to hold the topic
    */
-  synchronized Map<TopicPartition, CompletableFuture<Leader>> find(
+  synchronized Map<TopicPartition, CompletableFuture<PartitionLeader>> find(
       Collection<TopicPartition> ids, Collection<Node> replicas) {
     var round = new Round();
     ids.forEach(id -> round.found.put(id, new CompletableFuture<>()));
@@ -104,15 +104,15 @@ final class Leaders {
   void lookAt(Node broker) {
     try {
       var view = note(broker.id(), Failures.join(metadataOf(broker)));
-      var led = new ArrayList<Leader>();
+      var led = new ArrayList<PartitionLeader>();
       for (var each : view == null ? List.<MetadataResponsePartition>of() : view.values()) {
         if (each.leaderId() == broker.id()) {
           var id = new TopicPartition(topic, each.partitionIndex());
-          led.add(new Leader(brokers, broker, each.leaderEpoch(), topicId, id, false));
+          led.add(new PartitionLeader(brokers, broker, each.leaderEpoch(), topicId, id, false));
         }
       }
-      Map<Integer, Long> ends = Leader.ends(led);
-      for (Leader leader : led) {
+      Map<Integer, Long> ends = PartitionLeader.ends(led);
+      for (PartitionLeader leader : led) {
         int partition = leader.id().partition();
         watch(partition).reached(leader.epoch(), Objects.requireNonNull(ends.get(partition)));
       }
@@ -162,7 +162,7 @@ final class Leaders {
 
   /** One question to every broker of the topic. Guarded by the enclosing object. */
   private final class Round {
-    final Map<TopicPartition, CompletableFuture<Leader>> found = new HashMap<>();
+    final Map<TopicPartition, CompletableFuture<PartitionLeader>> found = new HashMap<>();
 
     /** By broker, then by partition; empty until the broker answers. */
     final Map<Integer, Map<Integer, MetadataResponsePartition>> views = new HashMap<>();
@@ -249,15 +249,15 @@ final class Leaders {
       }
     }
 
-    private void judge(TopicPartition id, CompletableFuture<Leader> leader) {
-      Leader claimant = leader.isDone() ? null : claimant(id);
+    private void judge(TopicPartition id, CompletableFuture<PartitionLeader> leader) {
+      PartitionLeader claimant = leader.isDone() ? null : claimant(id);
       if (claimant != null && claimant.confirmed()) {
         leader.complete(claimant);
       }
     }
 
     /** The broker that has answered as the leader in the latest epoch. */
-    private @Nullable Leader claimant(TopicPartition id) {
+    private @Nullable PartitionLeader claimant(TopicPartition id) {
       MetadataResponsePartition latest = newest.get(id.partition());
       if (latest == null) {
         return null;
@@ -271,7 +271,7 @@ final class Leaders {
         return null;
       }
       boolean confirmed = successors(own).stream().allMatch(replica -> viewOf(replica, id) != null);
-      return new Leader(brokers, node, own.leaderEpoch(), topicId, id, confirmed);
+      return new PartitionLeader(brokers, node, own.leaderEpoch(), topicId, id, confirmed);
     }
 
     /** Who can take over in a clean election. Until the leader has said, any replica can. */
@@ -294,7 +294,7 @@ final class Leaders {
 
     private void giveUp() {
       found.forEach((id, leader) -> {
-        Leader claimant = claimant(id);
+        PartitionLeader claimant = claimant(id);
         if (claimant != null) {
           leader.complete(claimant);
         } else {

@@ -39,13 +39,13 @@ public final class Locator {
 
   private final TopicFeed feed;
   private final String group;
-  private final Overlap overlap;
+  private final TopicOverlap overlap;
   private final Set<TopicPartition> fed = ConcurrentHashMap.newKeySet();
 
   /** How many partitions there were at the start. */
   private volatile int surveyed = Integer.MAX_VALUE;
 
-  public Locator(TopicFeed feed, String group, Overlap overlap) {
+  public Locator(TopicFeed feed, String group, TopicOverlap overlap) {
     this.feed = feed;
     this.group = group;
     this.overlap = overlap;
@@ -56,15 +56,15 @@ public final class Locator {
    * topic.
    */
   public void survey() {
-    Map<String, SourceStanding> standings = feed.standings();
+    Map<String, ConnectorSourceStatus> standings = feed.standings();
     var checks = new ArrayList<CompletableFuture<?>>();
     Topic.Layout layout = feed.topic().confirm();
     surveyed = layout.all().size();
     var leaders = feed.topic().leadersOf(layout.online());
     for (TopicPartition id : layout.online()) {
-      SourceStanding standing = standings.get(feed.source(id));
+      ConnectorSourceStatus standing = standings.get(feed.source(id));
       if (standing == null || standing.retired()) {
-        CompletableFuture<Leader> leader = Objects.requireNonNull(leaders.get(id));
+        CompletableFuture<PartitionLeader> leader = Objects.requireNonNull(leaders.get(id));
         checks.add(
             leader
                 .thenAcceptAsync(found -> start(found, standings), Thread::startVirtualThread)
@@ -95,9 +95,9 @@ public final class Locator {
   /**
    * @param standings read before this call
    */
-  Located locate(Leader leader, Map<String, SourceStanding> standings) {
+  Located locate(PartitionLeader leader, Map<String, ConnectorSourceStatus> standings) {
     TopicPartition id = leader.id();
-    SourceStanding standing = standings.get(feed.source(id));
+    ConnectorSourceStatus standing = standings.get(feed.source(id));
     var partition = new Partition(feed, leader, standing);
     if (standing != null && FirstStamp.doubt(leader, standing).isPresent()) {
       throw FirstStamp.ask(feed);
@@ -128,10 +128,10 @@ public final class Locator {
   }
 
   /** The first offset that Kafka has, if reading may go on from there or from the source. */
-  private long start(Leader leader, Map<String, SourceStanding> standings) {
+  private long start(PartitionLeader leader, Map<String, ConnectorSourceStatus> standings) {
     TopicPartition id = leader.id();
     String source = feed.source(id);
-    SourceStanding standing = standings.get(source);
+    ConnectorSourceStatus standing = standings.get(source);
     long start = leader.first();
     long next = standing == null ? 0 : standing.offset() + 1;
     String doubt =
@@ -141,7 +141,7 @@ public final class Locator {
     if (doubt == null && next >= start) {
       return start;
     }
-    SourceStanding now = feed.standings().get(source);
+    ConnectorSourceStatus now = feed.standings().get(source);
     if (!Objects.equals(standing, now)) {
       throw new UnavailableException("another connector has just moved " + source, null);
     } else if (doubt != null) {
@@ -163,7 +163,7 @@ public final class Locator {
 
   /** Null if nothing in Kafka or the sources speaks against reading a partition from its start. */
   private @Nullable String whyTableMayHold(
-      Leader leader, long start, Map<String, SourceStanding> standings) {
+      PartitionLeader leader, long start, Map<String, ConnectorSourceStatus> standings) {
     TopicPartition id = leader.id();
     if (feed.awaitsAnswer(standings)) {
       return "where the topic starts has not been settled for every partition";

@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Serves a connector's {@link Tally} as {@code /metrics}, beside {@code /healthz}. */
+/** Serves a connector's {@link ConnectorProgress} as {@code /metrics}, beside {@code /healthz}. */
 public final class MetricsPort implements AutoCloseable {
   private final HttpServer server;
 
@@ -21,7 +21,7 @@ public final class MetricsPort implements AutoCloseable {
       @Nullable Credentials credentials,
       boolean insecure,
       TableName table,
-      Tally tally)
+      ConnectorProgress tally)
       throws IOException {
     address.requireSafeToListen(credentials != null, insecure);
     var all = new Metrics();

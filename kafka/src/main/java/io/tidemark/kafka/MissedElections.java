@@ -1,7 +1,7 @@
 package io.tidemark.kafka;
 
 import io.tidemark.api.write.Epochs;
-import io.tidemark.core.Elections;
+import io.tidemark.core.source.Elections;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +14,7 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEnd
  *
  * @param noted what the origins have of the source
  */
-record MissedElections(Leader leader, ElectionWatch watch, Elections noted) {
+record MissedElections(PartitionLeader leader, ElectionWatch watch, Elections noted) {
   /** How far back a source's first check looks: the default retention of the log. */
   private static final Duration RECENT = Duration.ofDays(2);
 

@@ -3,7 +3,7 @@ package io.tidemark.kafka;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
-import io.tidemark.core.Elections;
+import io.tidemark.core.source.Elections;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.kafka.records.UnknownSchemaException;
 import io.tidemark.transfer.Failure;
@@ -44,7 +44,7 @@ final class Partition {
   private static final Duration RETRY_LIMIT = Duration.ofSeconds(10);
 
   private final TopicFeed feed;
-  private final Leader leader;
+  private final PartitionLeader leader;
   private final TopicPartition id;
   private final boolean adrift;
   private final MissedElections missed;
@@ -71,7 +71,7 @@ final class Partition {
   /**
    * @param standing null if the origins have no such source; the first write then creates it
    */
-  Partition(TopicFeed feed, Leader leader, @Nullable SourceStanding standing) {
+  Partition(TopicFeed feed, PartitionLeader leader, @Nullable ConnectorSourceStatus standing) {
     this.feed = feed;
     this.leader = leader;
     this.id = leader.id();
@@ -101,7 +101,7 @@ final class Partition {
   }
 
   /** The leader against whose log the source was checked. */
-  Leader leader() {
+  PartitionLeader leader() {
     return leader;
   }
 
@@ -357,7 +357,7 @@ final class Partition {
     }
     epochs = epochs.rewound(offset, common);
     write(new Advance(), common, epochs.mark());
-    SourceStanding now = feed.standings().get(feed.source(id));
+    ConnectorSourceStatus now = feed.standings().get(feed.source(id));
     if (now != null && now.adrift()) {
       throw new Failure(
           "Kafka has lost the records of %s after offset %d, and a published build was stamped among them. If its job read the records that took their place, the table holds the source up to that stamp; otherwise up to %d. %s"

@@ -48,9 +48,10 @@ public final class Placing {
    */
   public Map<String, Long> place(TopicFeed feed, String group, BooleanSupplier hasFormerLog)
       throws IOException {
-    Map<String, SourceStanding> standings = feed.standings();
+    Map<String, ConnectorSourceStatus> standings = feed.standings();
     Map<String, Long> named = file == null ? Map.of() : StampFile.readOffsets(file);
-    Map<Leader, Place> chosen = Outage.outlastElection(() -> choose(feed, group, standings, named));
+    Map<PartitionLeader, Place> chosen =
+        Outage.outlastElection(() -> choose(feed, group, standings, named));
     feed.topic().confirm();
     var placed = new LinkedHashMap<String, Long>();
     var writes = new LinkedHashMap<Partition, Place>();
@@ -74,22 +75,22 @@ public final class Placing {
     return placed;
   }
 
-  private Map<Leader, Place> choose(
+  private Map<PartitionLeader, Place> choose(
       TopicFeed feed,
       String group,
-      Map<String, SourceStanding> standings,
+      Map<String, ConnectorSourceStatus> standings,
       Map<String, Long> named) {
     List<TopicPartition> all = feed.topic().confirm().all();
     var leaders = feed.topic().leadersOf(all);
-    var chosen = new LinkedHashMap<Leader, Place>();
+    var chosen = new LinkedHashMap<PartitionLeader, Place>();
     for (TopicPartition id : all) {
-      SourceStanding standing = standings.get(feed.source(id));
+      ConnectorSourceStatus standing = standings.get(feed.source(id));
       boolean open =
           start == Start.STAMP
               ? standing != null && standing.isUnchecked()
               : standing == null || standing.adrift() || feed.overtaker(id, standings).isPresent();
       if (open) {
-        Leader leader = Failures.join(Objects.requireNonNull(leaders.get(id))).sure();
+        PartitionLeader leader = Failures.join(Objects.requireNonNull(leaders.get(id))).sure();
         long offset = offset(feed, group, leader, standing, named);
         chosen.put(leader, new Place(offset, Epochs.placed(leader.starts(), offset)));
       }
@@ -100,8 +101,8 @@ public final class Placing {
   private long offset(
       TopicFeed feed,
       String group,
-      Leader leader,
-      @Nullable SourceStanding standing,
+      PartitionLeader leader,
+      @Nullable ConnectorSourceStatus standing,
       Map<String, Long> named) {
     TopicPartition id = leader.id();
     String source = feed.source(id);

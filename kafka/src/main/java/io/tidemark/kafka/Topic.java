@@ -123,22 +123,23 @@ public final class Topic {
   }
 
   /** Asks afresh who leads each partition; see {@link Leaders#find}. */
-  Map<TopicPartition, CompletableFuture<Leader>> leadersOf(Collection<TopicPartition> ids) {
+  Map<TopicPartition, CompletableFuture<PartitionLeader>> leadersOf(
+      Collection<TopicPartition> ids) {
     return leadersOf(ids, confirm());
   }
 
   /** The same, for a caller that has just confirmed the layout. */
-  Map<TopicPartition, CompletableFuture<Leader>> leadersOf(
+  Map<TopicPartition, CompletableFuture<PartitionLeader>> leadersOf(
       Collection<TopicPartition> ids, Layout confirmed) {
     return leaders.find(ids, confirmed.replicas());
   }
 
   /** Every partition's leader, asked afresh. Throws unless all are known. */
-  List<Leader> allLeaders() {
+  List<PartitionLeader> allLeaders() {
     Layout now = confirm();
     var found = leaders.find(now.all(), now.replicas());
-    List<Leader> all =
-        now.all().stream().map(found::get).map(Failures::join).map(Leader::sure).toList();
+    List<PartitionLeader> all =
+        now.all().stream().map(found::get).map(Failures::join).map(PartitionLeader::sure).toList();
     if (leaders.partitions() > all.size()) {
       throw new LeaderNotAvailableException("the topic has just grown");
     }

@@ -24,12 +24,12 @@ public final class TopicEnds implements Prover.Ends {
 
   @Override
   public Map<String, Long> read() {
-    List<Leader> leaders = feed.topic().allLeaders();
-    Map<Integer, Long> ends = Leader.ends(leaders);
-    Map<String, SourceStanding> standings = null;
+    List<PartitionLeader> leaders = feed.topic().allLeaders();
+    Map<Integer, Long> ends = PartitionLeader.ends(leaders);
+    Map<String, ConnectorSourceStatus> standings = null;
     var lasts = new HashMap<String, Long>();
     provisional = false;
-    for (Leader leader : leaders) {
+    for (PartitionLeader leader : leaders) {
       String source = feed.source(leader.id());
       long last = Objects.requireNonNull(ends.get(leader.id().partition())) - 1;
       feed.topic().leaders().watch(leader.id().partition()).reached(leader.epoch(), last + 1);

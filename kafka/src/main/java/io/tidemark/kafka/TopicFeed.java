@@ -32,7 +32,7 @@ public record TopicFeed(
     boolean skipExpired,
     Usability usability,
     SchemaWait schemaWait,
-    Tally tally,
+    ConnectorProgress tally,
     AtomicBoolean release5) {
   public TopicFeed(
       String name,
@@ -43,7 +43,7 @@ public record TopicFeed(
       boolean skipExpired,
       Usability usability,
       SchemaWait schemaWait,
-      Tally tally) {
+      ConnectorProgress tally) {
     this(
         name,
         topic,
@@ -62,10 +62,10 @@ public record TopicFeed(
   }
 
   /** Where every source stands. Fails unless this feed's sources, and no others, read the topic. */
-  Map<String, SourceStanding> standings() {
+  Map<String, ConnectorSourceStatus> standings() {
     JsonNode answer = Replies.tree(origins.call(Call.get("/v1/sources")));
     release5.set(Replies.hasRelease5(answer));
-    Map<String, SourceStanding> all = SourceStanding.ofAll(answer);
+    Map<String, ConnectorSourceStatus> all = ConnectorSourceStatus.ofAll(answer);
     all.forEach((source, standing) -> {
       boolean sameTopic = standing.identity().equals(topic.id());
       if (owns(source) && !sameTopic && !standing.identity().isEmpty()) {
@@ -83,7 +83,7 @@ public record TopicFeed(
   }
 
   /** Nothing tells a topic whose Kafka was upgraded from its namesake in a newer Kafka. */
-  private Failure firstId(Map<String, SourceStanding> standings) {
+  private Failure firstId(Map<String, ConnectorSourceStatus> standings) {
     String next = name + ".new";
     var offsets = new TreeMap<String, Long>();
     standings.forEach((source, standing) -> {
@@ -110,8 +110,8 @@ public record TopicFeed(
    * Another source of the same partition that has saved more of it than this feed's has, if this
    * feed's is not in use. Going on would then apply records twice.
    */
-  Optional<String> overtaker(TopicPartition id, Map<String, SourceStanding> standings) {
-    SourceStanding own = standings.get(source(id));
+  Optional<String> overtaker(TopicPartition id, Map<String, ConnectorSourceStatus> standings) {
+    ConnectorSourceStatus own = standings.get(source(id));
     return standings.entrySet().stream()
         .filter(other -> topic.hasId() && other.getValue().identity().equals(topic.id()))
         .filter(other -> other.getKey().endsWith("-" + id.partition()))
@@ -123,14 +123,14 @@ public record TopicFeed(
   }
 
   /** Whether the origins have a source of this feed, or of a former topic with this one's name. */
-  boolean hasBegun(List<TopicPartition> partitions, Map<String, SourceStanding> standings) {
+  boolean hasBegun(List<TopicPartition> partitions, Map<String, ConnectorSourceStatus> standings) {
     return Stream.of(name, topic.name())
         .anyMatch(feed ->
             partitions.stream().anyMatch(id -> standings.containsKey(feed + "-" + id.partition())));
   }
 
   /** Whether one of this feed's sources waits to be told where it starts. */
-  boolean awaitsAnswer(Map<String, SourceStanding> standings) {
+  boolean awaitsAnswer(Map<String, ConnectorSourceStatus> standings) {
     return standings.entrySet().stream()
         .anyMatch(each -> owns(each.getKey()) && each.getValue().adrift());
   }

@@ -2,7 +2,7 @@ package io.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.kafka.records.RecordReader;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Made;
+import io.tidemark.core.row.Made;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;

@@ -24,7 +24,7 @@ class SourceStandingTest {
         {"sources": [{"name": "t-0", "offset": %d, "started_at": 70, "started_by": %d, "identity": "%s", "mark": "%s"}]}
         """
             .formatted(offset, startedBy, identity, mark);
-    assertThat(SourceStanding.ofAll(Json.mapper().readTree(answer)).get("t-0").isUnchecked())
+    assertThat(ConnectorSourceStatus.ofAll(Json.mapper().readTree(answer)).get("t-0").isUnchecked())
         .as(story)
         .isEqualTo(unchecked);
   }

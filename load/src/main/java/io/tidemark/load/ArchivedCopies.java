@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ArchivedCopies(LogFolder folder, OpenFiles open) {
   /** The copy from before a truncation that was just seen, if there is one. */
-  @Nullable LogFile ofTruncated(FileOffset saved) throws IOException, Ambiguity {
+  @Nullable LogFile ofTruncated(FileOffset saved) throws IOException, AmbiguousRotation {
     LogFile usual = inSubfolder(saved);
     if (usual != null) {
       return usual;
@@ -27,7 +27,7 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
     return only != null && only.isReadable() && open.of(only).holds(saved) ? only : null;
   }
 
-  private @Nullable LogFile inSubfolder(FileOffset saved) throws IOException, Ambiguity {
+  private @Nullable LogFile inSubfolder(FileOffset saved) throws IOException, AmbiguousRotation {
     List<LogFile> all = RotationOrder.byTime(folder.archived(0));
     List<LogFile> later = all.stream().filter(file -> isLater(file, saved)).toList();
     if (later.size() > 1) {
@@ -45,7 +45,7 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
   }
 
   /** The files that were written there since the record, and have its saved bytes. */
-  List<LogFile> since(FileOffset saved, long horizonMillis) throws IOException, Ambiguity {
+  List<LogFile> since(FileOffset saved, long horizonMillis) throws IOException, AmbiguousRotation {
     var copies = new ArrayList<LogFile>();
     for (LogFile file : folder.archived(saved.modifiedMillis())) {
       if (isLater(file, saved)
@@ -61,7 +61,7 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
    * The files there that were written since the record, but for the known ones and their copies.
    */
   List<LogFile> writtenAfter(FileOffset saved, List<TrackedFile> known)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     var others = new ArrayList<LogFile>();
     OpenFile current = known.getLast().content();
     for (LogFile file : folder.archived(0)) {
@@ -85,7 +85,7 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
    * followed them. A compressed one has no birth to tell, so it counts unless it is a known one's.
    */
   List<LogFile> writtenLate(List<LogFile> there, List<TrackedFile> known, long horizonMillis)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     var late = new ArrayList<LogFile>();
     for (LogFile file : there) {
       boolean follows = false;
@@ -103,7 +103,7 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
     return late;
   }
 
-  private boolean isCopy(LogFile file, TrackedFile of) throws IOException, Ambiguity {
+  private boolean isCopy(LogFile file, TrackedFile of) throws IOException, AmbiguousRotation {
     return file.isPacked()
         ? file.modifiedMillis() == of.saved().modifiedMillis()
             || (file.isReadable()
@@ -113,12 +113,12 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
   }
 
   /** Throws if a rotated file that is gone got more lines, and was then compressed there. */
-  void requireNoneLonger(FileOffset gone) throws IOException, Ambiguity {
+  void requireNoneLonger(FileOffset gone) throws IOException, AmbiguousRotation {
     for (LogFile file : since(gone, 0)) {
       if (file.isReadable()
           && open.of(file).repeats(gone)
           && open.of(file).size() > gone.offset()) {
-        throw new Ambiguity(
+        throw new AmbiguousRotation(
             "%s starts like a rotated file that was saved up to line %d, and has more lines. If it is that file, move it beside %s. Otherwise move it out of the subfolders. Then follow again"
                 .formatted(file, gone.line(), folder.path));
       }
@@ -129,8 +129,8 @@ record ArchivedCopies(LogFolder folder, OpenFiles open) {
     return file.size() > 0 && file.modifiedMillis() > saved.modifiedMillis();
   }
 
-  Ambiguity question(List<LogFile> copies) {
-    return new Ambiguity(
+  AmbiguousRotation question(List<LogFile> copies) {
+    return new AmbiguousRotation(
         "lines of %s may be missing: it may have been copied to %s and truncated. If so, move the copies that are not saved into its folder. If those are spare copies, move them out of its subfolders. Then follow again"
             .formatted(folder.path, copies));
   }

@@ -11,7 +11,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.write.Carrier;
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

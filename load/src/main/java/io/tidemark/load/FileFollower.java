@@ -40,10 +40,10 @@ public final class FileFollower {
 
   private final Path given;
   private final LogFolder folder;
-  private final Bookmarks bookmarks;
+  private final LoadBookmarks bookmarks;
   private final BookmarkClient bookmark;
   private final Followers followers;
-  private final Answers answers;
+  private final UsedFlags answers;
   private final LastTarget lastTarget;
   private final FeedProof proof;
   private final Consumer<String> progress;
@@ -56,7 +56,7 @@ public final class FileFollower {
   public FileFollower(
       Path given,
       Path path,
-      Bookmarks bookmarks,
+      LoadBookmarks bookmarks,
       Supplier<LineMessage.Standing> log,
       FeedProof proof,
       Consumer<String> progress) {
@@ -65,7 +65,7 @@ public final class FileFollower {
     this.bookmarks = bookmarks;
     this.bookmark = bookmarks.ofFollower(path);
     this.followers = new Followers(given, folder, bookmarks);
-    this.answers = new Answers(given.normalize(), path, bookmarks, log);
+    this.answers = new UsedFlags(given.normalize(), path, bookmarks, log);
     this.lastTarget = new LastTarget(given.normalize(), path, bookmarks, proof);
     this.proof = proof;
     this.progress = progress;
@@ -116,7 +116,7 @@ public final class FileFollower {
   private void takeOver(List<Path> former, Choice choice) throws IOException {
     Bookmark own = bookmark.read();
     String note = own.place();
-    Overlap overlap = followers.ahead(note == null ? null : TailState.lastSure(note), former);
+    LineOverlap overlap = followers.ahead(note == null ? null : TailState.lastSure(note), former);
     lastTarget.requireSaved(former, overlap, choice);
     if (overlap == null && note == null && choice != Choice.AGAIN) {
       followers.requireNoneEvicted();

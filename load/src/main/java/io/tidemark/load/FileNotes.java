@@ -1,6 +1,6 @@
 package io.tidemark.load;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import java.util.ArrayList;
 import java.util.List;
 

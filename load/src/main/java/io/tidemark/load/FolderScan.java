@@ -41,7 +41,7 @@ final class FolderScan {
       LogFolder.Listing listing,
       LogFolder.@Nullable Listing previous,
       OpenFiles files)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     this.listing =
         new LogFolder.Listing(
             listing.rotated().stream().map(file -> plainIfRenamed(file, recorded)).toList(),
@@ -93,7 +93,8 @@ final class FolderScan {
   }
 
   /** The one numbered file with the saved lines of a current file that is gone. */
-  private @Nullable LogFile onlyHolder(List<LogFile> candidates) throws IOException, Ambiguity {
+  private @Nullable LogFile onlyHolder(List<LogFile> candidates)
+      throws IOException, AmbiguousRotation {
     TrackedFile current = tracked.getLast();
     var holders = new ArrayList<LogFile>();
     for (LogFile file : current.isMissing() ? files.withLines(candidates) : List.<LogFile>of()) {
@@ -120,11 +121,11 @@ final class FolderScan {
   }
 
   /** Throws unless times bear out the order of the new files' numbers. No flag answers that. */
-  void requireOrder() throws IOException, Ambiguity {
+  void requireOrder() throws IOException, AmbiguousRotation {
     List<LogFile> unread = files.withLines(fresh);
     unread.remove(holder);
     if (numbered && !RotationOrder.timesAgree(unread)) {
-      throw new Ambiguity(
+      throw new AmbiguousRotation(
           "the order of the rotated files is not known: by their numbers it is %s, and by their times %s. If the first is right, give them later times in that order, with touch. If not, swap their names to make it so. Then follow again"
               .formatted(unread, RotationOrder.byTime(unread)));
     }
@@ -163,7 +164,7 @@ final class FolderScan {
                 .anyMatch(old -> isOld(old) && !listing.has(old.id())));
   }
 
-  private TrackedFile byInode(TrackedFile recorded) throws IOException, Ambiguity {
+  private TrackedFile byInode(TrackedFile recorded) throws IOException, AmbiguousRotation {
     FileOffset saved = recorded.saved();
     LogFile file =
         Stream.concat(unknown.stream(), Stream.ofNullable(listing.live()))
@@ -194,7 +195,7 @@ final class FolderScan {
    * @param exactly false to allow for lines that were added to it after it was compressed
    */
   private TrackedFile byReplacement(TrackedFile gone, @Nullable LogFile lastSeen, boolean exactly)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     FileOffset saved = gone.saved();
     OpenFile held = gone.content();
     for (LogFile file : RotationOrder.byTime(unknown)) {
@@ -227,7 +228,7 @@ final class FolderScan {
   }
 
   private boolean hasSameBytes(LogFile file, FileOffset saved, @Nullable OpenFile held)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     if (!file.isReadable()) {
       return file.isCompressed();
     } else if (!file.unpacksTo(saved.size())) {
@@ -249,7 +250,7 @@ final class FolderScan {
   }
 
   /** Whether it is another rotated file, compressed or unpacked, or that one's checksum. */
-  private boolean isDerived(LogFile file) throws IOException, Ambiguity {
+  private boolean isDerived(LogFile file) throws IOException, AmbiguousRotation {
     for (LogFile other : listing.namesakes(file)) {
       if (file.isPacked() && !file.isCompressed()) {
         if (other.isReadable()) {
@@ -281,7 +282,8 @@ final class FolderScan {
             : packed.modifiedMillis() >= plain.modifiedMillis());
   }
 
-  private boolean isBeingPacked(LogFile plain, LogFile packed) throws IOException, Ambiguity {
+  private boolean isBeingPacked(LogFile plain, LogFile packed)
+      throws IOException, AmbiguousRotation {
     try {
       return !packed.isReadable() || files.of(packed).startsLike(files.of(plain));
     } catch (EOFException | ZipException unfinished) {

@@ -2,7 +2,7 @@ package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.EvictedNames;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.transfer.Failure;
 import java.io.EOFException;
 import java.io.IOException;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param given the path as the user gave it. If that leads through a link, the name is left under
  *     it too
  */
-record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
+record Followers(Path given, LogFolder folder, LoadBookmarks bookmarks) {
   /** Which files with another identity count as holding the saved lines that they start with. */
   private enum Copies {
     NONE,
@@ -43,7 +43,7 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
    *
    * @param former where the given path led before
    */
-  @Nullable Overlap ahead(@Nullable TailState own, List<Path> former) throws IOException {
+  @Nullable LineOverlap ahead(@Nullable TailState own, List<Path> former) throws IOException {
     TailState furthest = null;
     List<String> replaced = former.stream().map(old -> bookmarks.ofFollower(old).name()).toList();
     Set<String> others = names();
@@ -61,11 +61,11 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
       }
     }
     if (furthest != null) {
-      return Overlap.whole(folder.path, furthest);
+      return LineOverlap.whole(folder.path, furthest);
     }
     for (Path old : former.reversed()) {
       for (TailState state : states(Set.of(bookmarks.ofFollower(old).name()))) {
-        Overlap partial = Overlap.partial(folder, own, old, state);
+        LineOverlap partial = LineOverlap.partial(folder, own, old, state);
         if (partial != null) {
           return partial;
         }
@@ -167,7 +167,7 @@ record Followers(Path given, LogFolder folder, Bookmarks bookmarks) {
   /** Of the bookmarks that may be this file's. Earlier releases left no pointers. */
   private Set<String> names() throws IOException {
     var names = new LinkedHashSet<String>();
-    for (Bookmarks under : bookmarks.andUnnamed()) {
+    for (LoadBookmarks under : bookmarks.andUnnamed()) {
       names.add(under.ofFollower(folder.path).name());
       names.add(under.ofFollower(target()).name());
     }

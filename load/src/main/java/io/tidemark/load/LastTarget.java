@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path where the given path leads now
  */
-record LastTarget(Path given, Path path, Bookmarks bookmarks, FeedProof feed) {
+record LastTarget(Path given, Path path, LoadBookmarks bookmarks, FeedProof feed) {
   void record() {
     BookmarkClient last = bookmarks.ofLastTarget(given);
     String note = path.toUri().toASCIIString() + Bookmark.LOADED;
@@ -36,7 +36,7 @@ record LastTarget(Path given, Path path, Bookmarks bookmarks, FeedProof feed) {
    *
    * @param overlap what the same flag decides about the new file, and so is part of the question
    */
-  void requireSaved(List<Path> former, @Nullable Overlap overlap, Choice choice)
+  void requireSaved(List<Path> former, @Nullable LineOverlap overlap, Choice choice)
       throws IOException {
     String ofOld = former.isEmpty() ? askOfUnknown() : askOf(former);
     if (ofOld == null) {

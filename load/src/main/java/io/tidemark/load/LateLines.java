@@ -56,7 +56,7 @@ final class LateLines implements Closeable {
   }
 
   /** Whether a compressed file has just the lines that one had when it was released. */
-  boolean isAsReleased(LogFile packed, OpenFiles open) throws IOException, Ambiguity {
+  boolean isAsReleased(LogFile packed, OpenFiles open) throws IOException, AmbiguousRotation {
     return packed.isReadable()
         && released.contains(
             print(open.of(packed).firstLine(Long.MAX_VALUE), packed.unpackedSize()));

@@ -1,7 +1,7 @@
 package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,8 +35,8 @@ final class LegacyRuns {
   record Run(
       String bookmark, Prefix saved, boolean finished, boolean sameName, @Nullable String index) {}
 
-  private final Bookmarks bookmarks;
-  private final List<Bookmarks> names;
+  private final LoadBookmarks bookmarks;
+  private final List<LoadBookmarks> names;
   private final List<Run> runs = new ArrayList<>();
 
   /** Listed runs that a backup lacks. It holds no finished one, nor one that never saved a line. */
@@ -46,10 +46,10 @@ final class LegacyRuns {
    * @param unnamedToo whether the input may have been written with no name
    * @param first its first change, encoded
    */
-  LegacyRuns(Bookmarks bookmarks, boolean unnamedToo, byte[] first, @Nullable Path file) {
+  LegacyRuns(LoadBookmarks bookmarks, boolean unnamedToo, byte[] first, @Nullable Path file) {
     this.bookmarks = bookmarks;
     names = unnamedToo ? bookmarks.andUnnamed() : List.of(bookmarks);
-    for (Bookmarks name : names) {
+    for (LoadBookmarks name : names) {
       String unfinished = "start/" + name.id(first);
       words(unfinished).forEach(run -> add(name, run, note(run), null, unfinished));
       addIndexed(name, name.id(first).a());
@@ -65,7 +65,7 @@ final class LegacyRuns {
 
   /** The run that the input goes on from, if any. Throws where the user must say. */
   @Nullable Run continuedBy(Spool input, Choice choice) throws IOException {
-    for (Bookmarks name : names) {
+    for (LoadBookmarks name : names) {
       addByBytes(name, input);
     }
     var related = new ArrayList<Run>();
@@ -117,7 +117,7 @@ final class LegacyRuns {
         .forEach(each -> bookmarks.open(each.bookmark).set(VOID));
   }
 
-  private void addByBytes(Bookmarks name, Spool input) throws IOException {
+  private void addByBytes(LoadBookmarks name, Spool input) throws IOException {
     String plain = Bookmark.OF_RUN + name.id(input.digest());
     for (int repeat = 0; ; repeat++) {
       String run = repeat == 0 ? plain : plain + "/" + repeat;
@@ -134,7 +134,7 @@ final class LegacyRuns {
     }
   }
 
-  private void addIndexed(Bookmarks name, long key) {
+  private void addIndexed(LoadBookmarks name, long key) {
     String label = Long.toUnsignedString(key, Character.MAX_RADIX) + ":";
     for (String entry : words("runs/keys/" + Math.floorMod(key, INDEX_BOOKMARKS))) {
       if (entry.startsWith(label)) {
@@ -159,7 +159,7 @@ final class LegacyRuns {
    * @param implied what is saved if the note holds no hash
    */
   private void add(
-      Bookmarks name,
+      LoadBookmarks name,
       String run,
       @Nullable String note,
       @Nullable Prefix implied,

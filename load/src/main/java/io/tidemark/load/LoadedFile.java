@@ -1,6 +1,6 @@
 package io.tidemark.load;
 
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,11 +17,11 @@ final class LoadedFile {
   private LoadedFile() {}
 
   /** Records that the named load reads this file. */
-  static void record(Path file, Bookmarks bookmarks) throws IOException {
+  static void record(Path file, LoadBookmarks bookmarks) throws IOException {
     bookmarks.ofLoadedFile(file).pointTo(bookmarks.ofLoad());
   }
 
-  static void requireNoFollowersName(Bookmarks bookmarks) {
+  static void requireNoFollowersName(LoadBookmarks bookmarks) {
     BookmarkClient pointer = bookmarks.ofFollowersName();
     if (pointer.read().place() != null || bookmarks.wasEvicted(pointer, bookmarks.name())) {
       throw new Failure(
@@ -31,14 +31,15 @@ final class LoadedFile {
   }
 
   /** A new follower's start, past what a load has saved. Throws unless the user has said so. */
-  static TailState skipLoaded(TailState start, LogFolder folder, Bookmarks bookmarks, Choice choice)
+  static TailState skipLoaded(
+      TailState start, LogFolder folder, LoadBookmarks bookmarks, Choice choice)
       throws IOException {
     LogFile live = folder.live();
     if (choice == Choice.AGAIN || live == null || !live.id().mayBe(start.current().file())) {
       return start;
     }
     try (OpenFile content = OpenFile.open(live)) {
-      List<Sender.Line> lines = Piece.read(content, start.current(), true).lines();
+      List<Sender.Line> lines = LineRun.read(content, start.current(), true).lines();
       if (lines.isEmpty()) {
         return start;
       }
@@ -67,7 +68,7 @@ final class LoadedFile {
   /**
    * What each load of the file has saved, and whether it has finished. Throws if one was evicted.
    */
-  private static Map<Prefix, Boolean> loads(Path file, byte[] first, Bookmarks bookmarks)
+  private static Map<Prefix, Boolean> loads(Path file, byte[] first, LoadBookmarks bookmarks)
       throws IOException {
     var loads = new HashMap<Prefix, Boolean>();
     for (LegacyRuns.Run run : new LegacyRuns(bookmarks, true, first, file).list()) {
@@ -100,7 +101,7 @@ final class LoadedFile {
     var hasher = new Prefix.Hasher();
     Prefix longest = Prefix.EMPTY;
     for (FileOffset at = start; at.line() < lastLine; ) {
-      Piece piece = Piece.read(content, at, true);
+      LineRun piece = LineRun.read(content, at, true);
       for (Sender.Line line : piece.lines()) {
         hasher.change(line.number(), line.change());
         longest = prefixes.contains(hasher.prefix()) ? hasher.prefix() : longest;
@@ -117,7 +118,7 @@ final class LoadedFile {
       throws IOException {
     FileOffset at = start;
     while (at.line() < line && at.offset() < content.size()) {
-      at = Piece.through(content, at, content.after(at, true), line);
+      at = LineRun.through(content, at, content.after(at, true), line);
     }
     return at;
   }

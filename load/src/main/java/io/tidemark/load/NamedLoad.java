@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class NamedLoad {
   private final Spool input;
   private final @Nullable Path file;
-  private final Bookmarks bookmarks;
+  private final LoadBookmarks bookmarks;
   private final BookmarkClient bookmark;
   private final Choice choice;
   private final Consumer<String> progress;
@@ -36,7 +36,7 @@ public final class NamedLoad {
   public NamedLoad(
       Spool input,
       @Nullable Path file,
-      Bookmarks bookmarks,
+      LoadBookmarks bookmarks,
       Choice choice,
       Consumer<String> progress) {
     this.input = input;
@@ -120,7 +120,7 @@ public final class NamedLoad {
   }
 
   /** For a name that has just been seen to have no bookmark. */
-  static void requireNotEvicted(Bookmarks bookmarks, Choice choice) {
+  static void requireNotEvicted(LoadBookmarks bookmarks, Choice choice) {
     if (choice != Choice.AGAIN && bookmarks.wasEvicted(bookmarks.ofLoad(), bookmarks.name())) {
       throw new Failure(
           "nothing was saved: a load named '%s' ran so many loads ago that the origins no longer know which lines it saved. If this is new work, give it another --name. To save all of it under this name, use --again"
@@ -128,7 +128,7 @@ public final class NamedLoad {
     }
   }
 
-  static Failure nothingToResume(Bookmarks bookmarks) {
+  static Failure nothingToResume(LoadBookmarks bookmarks) {
     return new Failure(
         "nothing was saved: there is no load named '%s' to resume. Check the name, or leave out --resume to save all of this input"
             .formatted(bookmarks.name()));

@@ -1,7 +1,7 @@
 package io.tidemark.load;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Limits;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Lines;
 import java.io.Closeable;

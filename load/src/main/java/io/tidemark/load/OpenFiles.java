@@ -28,12 +28,12 @@ final class OpenFiles implements Closeable {
   }
 
   /** Throws {@link NoSuchFileException} if its name has passed to another since it was listed. */
-  OpenFile of(LogFile file) throws IOException, Ambiguity {
+  OpenFile of(LogFile file) throws IOException, AmbiguousRotation {
     OpenFile content = open.get(Key.of(file));
     if (content != null) {
       return content;
     } else if (!file.isReadable()) {
-      throw new Ambiguity(
+      throw new AmbiguousRotation(
           "%s may hold lines that are not saved, but is compressed: unpack it if so, and otherwise move it away"
               .formatted(file));
     }
@@ -47,12 +47,12 @@ final class OpenFiles implements Closeable {
     return content;
   }
 
-  boolean isEmpty(LogFile file) throws IOException, Ambiguity {
+  boolean isEmpty(LogFile file) throws IOException, AmbiguousRotation {
     return file.isTooSmallForLines()
         || (file.isPacked() && file.isReadable() && of(file).isEmpty());
   }
 
-  List<LogFile> withLines(List<LogFile> files) throws IOException, Ambiguity {
+  List<LogFile> withLines(List<LogFile> files) throws IOException, AmbiguousRotation {
     var found = new ArrayList<LogFile>();
     for (LogFile file : files) {
       if (!isEmpty(file)) {

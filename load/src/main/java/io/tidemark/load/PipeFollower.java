@@ -26,7 +26,7 @@ public final class PipeFollower {
   }
 
   /** Saves the lines as a named load. Returns what this run has saved. */
-  public static Sender follow(InputStream in, Bookmarks bookmarks, Choice choice)
+  public static Sender follow(InputStream in, LoadBookmarks bookmarks, Choice choice)
       throws IOException {
     BookmarkClient bookmark = bookmarks.ofLoad();
     LoadNote start = start(bookmark.read(), bookmarks, choice);
@@ -67,7 +67,7 @@ public final class PipeFollower {
     return sender;
   }
 
-  private static LoadNote start(Bookmark now, Bookmarks bookmarks, Choice choice) {
+  private static LoadNote start(Bookmark now, LoadBookmarks bookmarks, Choice choice) {
     LoadNote note = LoadNote.of(now);
     if (note == null) {
       NamedLoad.requireNotEvicted(bookmarks, choice);

@@ -1,8 +1,8 @@
 package io.tidemark.load;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.version.ChunkId;
 import java.io.IOException;
 
 /**

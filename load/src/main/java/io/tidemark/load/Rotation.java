@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings a follower's list of files up to date with one {@link FolderScan}. It goes on unasked only
  * by a file's recorded identity, or by a rotation that it has watched. Otherwise it throws an
- * {@link Ambiguity} that says what each answer would read.
+ * {@link AmbiguousRotation} that says what each answer would read.
  */
 final class Rotation {
   /**
@@ -89,14 +89,14 @@ final class Rotation {
    *     editor's
    */
   Plan plan(long horizonMillis, Set<FileId> accepted, boolean emptyIsNew)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     Plan plan = planListed(horizonMillis, accepted, emptyIsNew);
     requireAnswerAbout(late.grownAndGone());
     return plan;
   }
 
   private Plan planListed(long horizonMillis, Set<FileId> accepted, boolean emptyIsNew)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     recoverFinished();
     TrackedFile current = files.getLast();
     boolean rotated;
@@ -144,9 +144,9 @@ final class Rotation {
     return new Plan(files, horizon, List.of(), null, false);
   }
 
-  private void requireAnswerAbout(List<LogFile> grown) throws Ambiguity {
+  private void requireAnswerAbout(List<LogFile> grown) throws AmbiguousRotation {
     if (!grown.isEmpty() && choice != Choice.RESUME) {
-      throw new Ambiguity(
+      throw new AmbiguousRotation(
           "%s may have grown, and was rotated so long ago that nothing records how far it is saved. Make its producer reopen %s, and save any late lines with `tidemark write --name NAME`. Then follow once with --resume, which reads none of it"
               .formatted(grown, folder.path));
     }
@@ -173,7 +173,8 @@ final class Rotation {
    * The files that are no longer recorded, and may have grown. A producer can hold only one that
    * had the path, and so is older than the one there.
    */
-  private List<LogFile> withLateLines(List<LogFile> inSubfolders) throws IOException, Ambiguity {
+  private List<LogFile> withLateLines(List<LogFile> inSubfolders)
+      throws IOException, AmbiguousRotation {
     long liveBornMicros = Objects.requireNonNull(live).id().bornMicros();
     Stream<LogFile> plain =
         Stream.concat(scan.unknown.stream().filter(scan::mayHaveGrown), inSubfolders.stream())
@@ -193,14 +194,15 @@ final class Rotation {
   }
 
   /** Those that were compressed under watch, and cannot be the copy from before a truncation. */
-  private List<LogFile> seenPacked(List<LogFile> inSubfolders) throws IOException, Ambiguity {
+  private List<LogFile> seenPacked(List<LogFile> inSubfolders)
+      throws IOException, AmbiguousRotation {
     return !inSubfolders.isEmpty() && open.of(Objects.requireNonNull(live)).repeats(saved)
         ? inSubfolders.stream().filter(LogFile::isCompressed).toList()
         : List.of();
   }
 
   /** No flag answers for a file whose name is older than all that are recorded. */
-  private void requireNoneSavedAmong(List<LogFile> unread) throws Ambiguity {
+  private void requireNoneSavedAmong(List<LogFile> unread) throws AmbiguousRotation {
     List<LogFile> recorded =
         scan.tracked.stream()
             .flatMap(each -> Stream.ofNullable(each.file()))
@@ -212,7 +214,7 @@ final class Rotation {
             .filter(file -> RotationOrder.isBefore(file, recorded))
             .toList();
     if (!complete && !suspects.isEmpty()) {
-      throw new Ambiguity(
+      throw new AmbiguousRotation(
           "%s may have grown, and by its name was rotated so long ago that nothing records how far it is saved. Make its producer reopen %s, and save any unsaved lines with `tidemark write --name NAME`. Then move it away, and follow again"
               .formatted(suspects, folder.path));
     }
@@ -222,7 +224,7 @@ final class Rotation {
    * The new files in subfolders that are no copies of the current one. Throws for one that may be,
    * as a truncation leaves no other trace if the saved bytes have come back.
    */
-  private List<LogFile> harmlessCopies(long horizonMillis) throws IOException, Ambiguity {
+  private List<LogFile> harmlessCopies(long horizonMillis) throws IOException, AmbiguousRotation {
     OpenFile self = open.of(Objects.requireNonNull(live));
     boolean varied = self.repeats(saved);
     if (varied && interval.recent) {
@@ -245,7 +247,7 @@ final class Rotation {
   }
 
   /** Looks for the rotated files that are gone, if lines of theirs may be unsaved. */
-  private void recoverFinished() throws IOException, Ambiguity {
+  private void recoverFinished() throws IOException, AmbiguousRotation {
     for (int i = 0; i < files.size() - 1; i++) {
       FileOffset old = files.get(i).saved();
       if (!files.get(i).isMissing() || (scan.isWatched() && !old.hasUnsaved()) || recoverMoved(i)) {
@@ -269,7 +271,7 @@ final class Rotation {
   }
 
   /** Opens a rotated file that has left the listing, since a producer may still add to it. */
-  private boolean recoverMoved(int index) throws IOException, Ambiguity {
+  private boolean recoverMoved(int index) throws IOException, AmbiguousRotation {
     FileOffset old = files.get(index).saved();
     LogFile moved = old.copy() ? null : folder.findMoved(old.file());
     if (moved == null || moved.isCompressed()) {
@@ -283,7 +285,7 @@ final class Rotation {
     return same;
   }
 
-  private @Nullable LogFile holderOfUnsaved(FileOffset old) throws IOException, Ambiguity {
+  private @Nullable LogFile holderOfUnsaved(FileOffset old) throws IOException, AmbiguousRotation {
     for (LogFile file : RotationOrder.sorted(scan.unknown)) {
       if (file.modifiedMillis() >= old.modifiedMillis()
           && files.stream().noneMatch(each -> file.equals(each.file()))
@@ -297,7 +299,7 @@ final class Rotation {
   }
 
   /** Lines that recur are no reason to suggest that a new file is partly saved. */
-  private @Nullable LogFile holderOfSaved(FileOffset old) throws IOException, Ambiguity {
+  private @Nullable LogFile holderOfSaved(FileOffset old) throws IOException, AmbiguousRotation {
     for (LogFile file : withLines()) {
       if (file.isReadable()
           && (open.of(file).repeats(old) || open.of(file).equalsSaved(old))
@@ -315,7 +317,7 @@ final class Rotation {
   }
 
   /** The current file holds its saved lines. It may still have been copied and truncated. */
-  private boolean wasRefilled(LogFile self) throws IOException, Ambiguity {
+  private boolean wasRefilled(LogFile self) throws IOException, AmbiguousRotation {
     for (LogFile file : withLines()) {
       if (file.isReadable() && open.of(self).startsWithAllOf(open.of(file))) {
         pending = spareOrMissed(self, file);
@@ -340,7 +342,7 @@ final class Rotation {
   }
 
   /** Whether a file that cannot be read is known to be no copy from before a truncation. */
-  private boolean isPassedOver(LogFile file, LogFile self) throws IOException, Ambiguity {
+  private boolean isPassedOver(LogFile file, LogFile self) throws IOException, AmbiguousRotation {
     return !file.isReadable()
         && scan.isWatched()
         && (!hasChanged()
@@ -353,11 +355,11 @@ final class Rotation {
         .formatted(later, copy, copy);
   }
 
-  private boolean isCopyOfNameless(LogFile file) throws IOException, Ambiguity {
+  private boolean isCopyOfNameless(LogFile file) throws IOException, AmbiguousRotation {
     return files.size() > 1 && files.get(files.size() - 2).isNamelessOriginalOf(open.of(file));
   }
 
-  private boolean repeatsAnother(LogFile file) throws IOException, Ambiguity {
+  private boolean repeatsAnother(LogFile file) throws IOException, AmbiguousRotation {
     for (TrackedFile each : files) {
       if (open.of(file).repeats(each.saved())) {
         return true;
@@ -366,7 +368,7 @@ final class Rotation {
     return false;
   }
 
-  private boolean wasRenamed(LogFile renamed) throws IOException, Ambiguity {
+  private boolean wasRenamed(LogFile renamed) throws IOException, AmbiguousRotation {
     if (!scan.isWatched()
         && !renamed.id().isSurely(saved.file())
         && renamed.modifiedMillis() != saved.modifiedMillis()
@@ -381,7 +383,7 @@ final class Rotation {
   }
 
   /** The current file is gone or truncated, and a rotated one may hold its lines. */
-  private boolean wasCopied(TrackedFile current) throws IOException, Ambiguity {
+  private boolean wasCopied(TrackedFile current) throws IOException, AmbiguousRotation {
     if (!current.isMissing()) {
       return false;
     }
@@ -404,17 +406,17 @@ final class Rotation {
   }
 
   /** Of two copies of the same lines, the first may have been followed by no truncation. */
-  private void requireOnlyCopy(LogFile copy) throws IOException, Ambiguity {
+  private void requireOnlyCopy(LogFile copy) throws IOException, AmbiguousRotation {
     for (LogFile later : scan.isWatched() ? withLines() : List.<LogFile>of()) {
       if ((interval.awaitsTruncation || open.of(later).repeats(saved))
           && open.of(later).startsWithAllOf(open.of(copy))) {
-        throw new Ambiguity(spareOrMissed(later, copy));
+        throw new AmbiguousRotation(spareOrMissed(later, copy));
       }
     }
   }
 
   /** A copy is shorter than what is saved if lines came between it and the truncation. */
-  private boolean mayBeCopy(LogFile file) throws IOException, Ambiguity {
+  private boolean mayBeCopy(LogFile file) throws IOException, AmbiguousRotation {
     OpenFile content = open.of(file);
     return content.holds(saved)
         || ((scan.isWatched() || file.modifiedMillis() <= saved.modifiedMillis())
@@ -422,7 +424,7 @@ final class Rotation {
             && content.size() < saved.offset());
   }
 
-  private void takeCopy(LogFile copy, boolean seen) throws IOException, Ambiguity {
+  private void takeCopy(LogFile copy, boolean seen) throws IOException, AmbiguousRotation {
     rebind(files.size() - 1, copy, true);
     if (!seen || !(interval.recent || hasPredecessor() || open.of(copy).repeats(saved))) {
       doubts.add(
@@ -443,7 +445,7 @@ final class Rotation {
 
   /** No rotated file holds the saved lines: theirs was edited, truncated or moved elsewhere. */
   private boolean wasReplaced(TrackedFile current, boolean emptyIsNew)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     OpenFile old = current.content();
     LogFile aside = folder.findAside(saved.file());
     if (old == null && aside != null && open.of(aside).holds(saved)) {
@@ -486,7 +488,7 @@ final class Rotation {
   }
 
   /** Asks what the file at the path is. Returns true if it is a new one. */
-  private boolean ask(String event) throws IOException, Ambiguity {
+  private boolean ask(String event) throws IOException, AmbiguousRotation {
     boolean holds = live != null && open.of(live).holds(saved);
     if (live != null && choice == Choice.AGAIN) {
       requireNoneSavedAmong(withLines());
@@ -517,11 +519,11 @@ final class Rotation {
           ". If no line of the file at the path is saved, follow once with --again to read all of it");
       text.append(others.isEmpty() ? "" : ", after all of " + others);
     }
-    throw new Ambiguity(text.toString());
+    throw new AmbiguousRotation(text.toString());
   }
 
   /** A rotation that nobody saw may have gone to a subfolder, though the current file did not. */
-  private void doubtArchived() throws IOException, Ambiguity {
+  private void doubtArchived() throws IOException, AmbiguousRotation {
     if (files.getLast().file() != null && (!interval.recent || interval.events.arrivals() > 1)) {
       List<LogFile> later = archived.writtenAfter(saved, files);
       if (!later.isEmpty()) {
@@ -531,7 +533,7 @@ final class Rotation {
   }
 
   /** Adds the files that have had the path since the current one. */
-  private void addSuccessors(Set<FileId> accepted) throws IOException, Ambiguity {
+  private void addSuccessors(Set<FileId> accepted) throws IOException, AmbiguousRotation {
     List<LogFile> filled = withLines();
     var between = new ArrayList<>(fresh);
     // The producer that made a displaced file may have yet to write its line.
@@ -595,7 +597,7 @@ final class Rotation {
         || (live != null && !file.isPacked() && file.id().bornMicros() > live.id().bornMicros());
   }
 
-  private void append(List<LogFile> rotated) throws IOException, Ambiguity {
+  private void append(List<LogFile> rotated) throws IOException, AmbiguousRotation {
     for (LogFile file : rotated) {
       OpenFile content = open.of(file);
       // A compressed one is unpacked only when its turn comes.
@@ -608,22 +610,22 @@ final class Rotation {
     }
   }
 
-  private void rebind(int index, LogFile file, boolean copy) throws IOException, Ambiguity {
+  private void rebind(int index, LogFile file, boolean copy) throws IOException, AmbiguousRotation {
     files.set(index, TrackedFile.of(files.get(index).saved().in(file, copy), file, open.of(file)));
     fresh.remove(file);
   }
 
-  private List<LogFile> withLines() throws IOException, Ambiguity {
+  private List<LogFile> withLines() throws IOException, AmbiguousRotation {
     return open.withLines(fresh);
   }
 
-  private Ambiguity question() {
+  private AmbiguousRotation question() {
     List<String> reading =
         files.stream()
             .filter(each -> each.file() != null && (each.saved().hasUnsaved() || scan.isLive(each)))
             .map(each -> each.file() + " from line " + (each.saved().line() + 1))
             .toList();
-    return new Ambiguity(
+    return new AmbiguousRotation(
         "lines of %s may be missing or saved already: %s. Put back any file that was removed unread, and move away any that is a spare copy, or was saved before. Then follow once with --resume. With the files as they are, that reads %s"
             .formatted(
                 folder.path,

@@ -2,9 +2,9 @@ package io.tidemark.load;
 
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Lines;

@@ -58,7 +58,7 @@ final class Tail implements Closeable {
   }
 
   /** A piece of the file with this index, and the size that the file had before it was read. */
-  private record Read(int index, OpenFile content, long size, Piece piece) {}
+  private record Read(int index, OpenFile content, long size, LineRun piece) {}
 
   private final LogFolder folder;
   private final OpenFiles open;
@@ -152,7 +152,7 @@ final class Tail implements Closeable {
       boolean moved = advance();
       doubted.end();
       return moved;
-    } catch (Ambiguity e) {
+    } catch (AmbiguousRotation e) {
       question = String.valueOf(e.getMessage());
     } catch (NoSuchFileException renamed) {
       question = renamed.getFile() + " keeps being renamed";
@@ -210,14 +210,14 @@ final class Tail implements Closeable {
       Rotation.Plan plan = tail.look().plan;
       boolean read = plan.files().stream().noneMatch(each -> each.saved().hasUnsaved());
       return new Preview(plan.pending(), read && !plan.behind() && plan.pending() == null);
-    } catch (Ambiguity e) {
+    } catch (AmbiguousRotation e) {
       return new Preview(e.getMessage(), false);
     } catch (FileSystemException | ZipException | EOFException goneOrChanging) {
       return new Preview(null, false);
     }
   }
 
-  private Look look() throws IOException, Ambiguity {
+  private Look look() throws IOException, AmbiguousRotation {
     long startNanos = nanos.getAsLong();
     long startMillis = System.currentTimeMillis();
     LogFolder.Listing now = folder.list();
@@ -267,7 +267,7 @@ final class Tail implements Closeable {
         events.arrivals() - explained.arrivals() - empty, events.edits() - explained.edits());
   }
 
-  private boolean advance() throws IOException, Ambiguity {
+  private boolean advance() throws IOException, AmbiguousRotation {
     Look first = look();
     Read read = read(first.plan.files());
     // Again, so that nothing which was read or judged across a rotation is used.
@@ -305,8 +305,8 @@ final class Tail implements Closeable {
   }
 
   /** The next lines of the oldest file that has any. */
-  private @Nullable Read read(List<TrackedFile> planned) throws IOException, Ambiguity {
-    Piece half = null;
+  private @Nullable Read read(List<TrackedFile> planned) throws IOException, AmbiguousRotation {
+    LineRun half = null;
     for (int i = 0; i < planned.size(); i++) {
       TrackedFile each = planned.get(i);
       FileOffset saved = each.saved();
@@ -317,11 +317,11 @@ final class Tail implements Closeable {
           each.content() != null ? each.content() : open.of(Objects.requireNonNull(each.file()));
       long size = content.size();
       if (size <= saved.offset() || !content.holds(saved)) {
-        throw new Ambiguity(
+        throw new AmbiguousRotation(
             "%s lacks lines that it had. Move it away, and put back the whole file if there is one"
                 .formatted(Objects.requireNonNullElse(each.file(), folder.path)));
       }
-      Piece piece = Piece.read(content, saved, i < planned.size() - 1);
+      LineRun piece = LineRun.read(content, saved, i < planned.size() - 1);
       if (piece.torn()) {
         half = piece;
       } else if (piece.bad() != null || piece.end().offset() > saved.offset()) {
@@ -352,7 +352,7 @@ final class Tail implements Closeable {
     }
   }
 
-  private void adopt(Look look, long horizon) throws IOException, Ambiguity {
+  private void adopt(Look look, long horizon) throws IOException, AmbiguousRotation {
     FileOffset current = files.getLast().saved();
     var next = new ArrayList<>(look.plan.files());
     long raised = trim(next, look.plan.waiting(), horizon);
@@ -398,7 +398,7 @@ final class Tail implements Closeable {
    * has never closed stays. Returns the horizon that covers them.
    */
   private long trim(List<TrackedFile> all, List<LogFile> waiting, long horizon)
-      throws IOException, Ambiguity {
+      throws IOException, AmbiguousRotation {
     // The horizon must stay before every file with lines that is not recorded.
     long limit =
         LongStream.concat(
@@ -435,7 +435,7 @@ final class Tail implements Closeable {
       }
     }
     if (all.size() > TailState.MAX_FILES && spare + FINISHED_KEPT >= TailState.MAX_FILES) {
-      throw new Ambiguity(
+      throw new AmbiguousRotation(
           "rotated files that are not read yet are no later than those that are saved, and would be taken for old ones. Give them later times, one after the other, with touch: "
               + all.stream().skip(TailState.MAX_FILES).map(TrackedFile::file).toList());
     }

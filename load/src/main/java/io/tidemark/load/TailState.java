@@ -1,8 +1,8 @@
 package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.transfer.Failure;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

@@ -16,7 +16,7 @@ public final class UnnamedLoad {
 
   /** Returns what this run has saved. */
   public static Sender save(
-      Spool input, Bookmarks bookmarks, Choice choice, Consumer<String> progress)
+      Spool input, LoadBookmarks bookmarks, Choice choice, Consumer<String> progress)
       throws IOException {
     BookmarkClient bookmark = bookmarks.open(Bookmark.OF_RUN + bookmarks.id(input.digest()));
     var sender =
@@ -58,7 +58,7 @@ public final class UnnamedLoad {
    * Records that this file is about to be loaded, whatever its length. Throws if it is followed,
    * unless it is to be saved again.
    */
-  public static void announce(Spool input, Path file, Bookmarks bookmarks, Choice choice)
+  public static void announce(Spool input, Path file, LoadBookmarks bookmarks, Choice choice)
       throws IOException {
     bookmarks.ofUnnamedLoad(file, input.first()).set(Bookmark.FINISHED);
     var followers = new Followers(file, new LogFolder(LogFolder.inRealFolder(file)), bookmarks);
@@ -68,7 +68,7 @@ public final class UnnamedLoad {
   }
 
   /** Throws if one was announced for this file, which starts with that encoded change. */
-  static void requireNone(Path file, byte[] first, Bookmarks bookmarks) throws IOException {
+  static void requireNone(Path file, byte[] first, LoadBookmarks bookmarks) throws IOException {
     BookmarkClient load = bookmarks.ofUnnamedLoad(file, first);
     if (load.read().note() != null || bookmarks.wasEvicted(load, file.toString())) {
       throw new Failure(

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.EvictedNames;
 import io.tidemark.client.write.Carrier;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ class ForgetOldestTest {
     Carrier origins = (_, _, _) -> CompletableFuture.completedFuture(trusted.toBytes());
     var opened = new ArrayList<String>();
     var bookmarks =
-        new Bookmarks(
+        new LoadBookmarks(
             "new",
             name -> {
               opened.add(name);

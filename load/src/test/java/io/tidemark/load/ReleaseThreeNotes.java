@@ -1,6 +1,6 @@
 package io.tidemark.load;
 
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.load.FileNotes.Reach;
 import io.tidemark.load.FileNotes.State;
 import java.util.Base64;

@@ -34,10 +34,10 @@ final class Acceptor {
   private final Map<Plane, Service> services = new ConcurrentHashMap<>();
   private final @Nullable Credentials credentials;
 
-  private final Membership membership;
+  private final ClusterIdentity membership;
   private final MemoryBudget memory;
 
-  Acceptor(@Nullable Credentials credentials, Membership membership, MemoryBudget memory) {
+  Acceptor(@Nullable Credentials credentials, ClusterIdentity membership, MemoryBudget memory) {
     this.membership = membership;
     this.memory = memory;
     this.credentials = credentials;

@@ -20,14 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens links from one loop: look up, connect, exchange hellos, then TLS. */
 record Dialer(
-    NettyLoop loop, @Nullable Credentials credentials, Executor helpers, Membership membership) {
+    NettyLoop loop,
+    @Nullable Credentials credentials,
+    Executor helpers,
+    ClusterIdentity membership) {
   static final Duration OPEN_WITHIN = Duration.ofSeconds(15);
 
   /** A node opens few links, and only for what it needs, so no caller's greed may refuse them. */
   private static final MemoryBudget UNLIMITED = new MemoryBudget(Long.MAX_VALUE);
 
   Link connect(String address, Plane plane, Priority priority, Link.Receiver receiver) {
-    Membership own = membership.on(plane);
+    ClusterIdentity own = membership.on(plane);
     var hello = new Hello(Hello.FORMAT, plane, credentials != null, true, own.cluster(), priority);
     var link = new SocketLink(loop, hello, PlaneRules.of(plane).replyBytes(), own, UNLIMITED);
     link.receiver(receiver);

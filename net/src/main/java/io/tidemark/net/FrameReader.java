@@ -1,8 +1,8 @@
 package io.tidemark.net;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Plane;
 import java.util.Arrays;
 import java.util.zip.CRC32C;

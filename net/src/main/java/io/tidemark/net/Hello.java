@@ -5,10 +5,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Plane;
 import io.tidemark.core.io.Priority;
 import java.util.List;
@@ -73,7 +73,7 @@ record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster, P
     if (cluster.equals(other.cluster) || PlaneRules.takesGuests(plane)) {
       return null;
     }
-    return cluster.equals(Membership.NONE) || other.cluster.equals(Membership.NONE)
+    return cluster.equals(ClusterIdentity.NONE) || other.cluster.equals(ClusterIdentity.NONE)
         ? "refused: one end has yet to join a cluster"
         : "the peer belongs to another cluster, that of log " + other.cluster;
   }
@@ -117,7 +117,7 @@ record Hello(int format, Plane plane, boolean tls, boolean open, UUID cluster, P
           in.constant(Plane.values()),
           in.bool(),
           in.bool(),
-          Objects.requireNonNullElse(fields.optionalUuid(1), Membership.NONE),
+          Objects.requireNonNullElse(fields.optionalUuid(1), ClusterIdentity.NONE),
           fields.constant(2, Priority.values(), Priority.USUAL));
     }
   }

@@ -7,10 +7,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.net.tls.Grant;
@@ -37,7 +37,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private final Plane plane;
   private final int frameLimit;
   private final UUID cluster;
-  private final Membership membership;
+  private final ClusterIdentity membership;
   private final MemoryBudget.Share memory;
   private final Runnable flush = this::flush;
   private @Nullable Receiver receiver;
@@ -57,7 +57,7 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
   private long ownersBytes;
 
   SocketLink(
-      NettyLoop loop, Hello own, int frameLimit, Membership membership, MemoryBudget budget) {
+      NettyLoop loop, Hello own, int frameLimit, ClusterIdentity membership, MemoryBudget budget) {
     this.loop = loop;
     this.queue = new FrameQueue(own.plane());
     this.reader = new FrameReader(own.plane(), frameLimit);

@@ -5,7 +5,7 @@ import io.netty.channel.unix.UnixChannel;
 import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
 import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
+import io.tidemark.core.fleet.Validity;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;
@@ -46,7 +46,7 @@ public final class Transport implements AutoCloseable {
   private final @Nullable Fuse fuse;
   private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
   private final List<ForkJoinPool> pools = new CopyOnWriteArrayList<>();
-  private final Membership membership = new Membership();
+  private final ClusterIdentity membership = new ClusterIdentity();
   private final Acceptor acceptor;
   private final Env streamEnv;
   private final Env bulkEnv;

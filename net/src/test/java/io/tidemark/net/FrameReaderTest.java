@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Plane;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;

@@ -6,9 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -239,8 +239,9 @@ class TransportTest {
         .startsWith('T', 'D', 'M', 'K', Hello.FORMAT);
     assertThat(exchange("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8))).isEmpty();
     assertThat(
-            new Hello(2, Plane.STREAM, false, true, Membership.NONE, Priority.USUAL)
-                .mismatch(new Hello(9, Plane.STREAM, false, true, Membership.NONE, Priority.USUAL)))
+            new Hello(2, Plane.STREAM, false, true, ClusterIdentity.NONE, Priority.USUAL)
+                .mismatch(
+                    new Hello(9, Plane.STREAM, false, true, ClusterIdentity.NONE, Priority.USUAL)))
         .contains("version 9 is unknown");
   }
 

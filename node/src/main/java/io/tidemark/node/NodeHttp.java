@@ -1,8 +1,8 @@
 package io.tidemark.node;
 
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.formats.Json;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Credentials;

@@ -5,20 +5,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.SourcePast;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.SourcePast;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Draft;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.Seam;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,7 @@ final class Application {
     this.publisher = publisher;
     this.request = request;
     if (request.followed() == null && Copy.VERSION_ID.matcher(request.id()).matches()) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "id_reserved", "ids of this form are for `tidemark follow`: give another --id");
     }
     Map<String, Long> offsets = request.offsets();
@@ -55,7 +55,7 @@ final class Application {
     unheard.removeAll(standing.keySet());
     for (String source : unheard) {
       if (source.isEmpty() || source.getBytes(UTF_8).length > IdempotencyKey.NAME_BYTES) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "bad_source",
             "a source's name has 1 to %d bytes, so %s is none"
                 .formatted(IdempotencyKey.NAME_BYTES, Seam.quote(source)));
@@ -89,7 +89,7 @@ final class Application {
         .filter(source -> offsets.getOrDefault(source, PublishRequest.NOTHING) >= 0)
         .findFirst()
         .ifPresent(source -> {
-          throw new RefusedException(
+          throw new NotAllowedException(
               "counters_not_live",
               "the live counters lack records of the source %s that the build has, as the stamp creates it or the version that did is not live: publish this one build without --keep-live-counters"
                   .formatted(Seam.quote(source)));
@@ -115,10 +115,10 @@ final class Application {
     if (!request.changedOnly() || history.withId(request.id()).isPresent()) {
       return;
     } else if (newest == 0) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "no_version", "--changed-only needs a table to change: publish a whole one first");
     } else if (read != newest) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "base_replaced",
           "--changed-only needs the stamp of a cut of the newest version, and this one may be from before version %d was live. Build again from a `cut --stamp` that is taken once it is, or publish the whole table"
               .formatted(newest));
@@ -146,8 +146,8 @@ final class Application {
         });
   }
 
-  private static RefusedException claimsRecords(long base, String source, long offset) {
-    return new RefusedException(
+  private static NotAllowedException claimsRecords(long base, String source, long offset) {
+    return new NotAllowedException(
         "stamp_before_start",
         "version %d lacks the records of the source %s up to offset %d, and the offsets of a --changed-only build would claim them for every row. Publish a whole table, or stamp this build by its cut alone. If it has every row that they changed, add %s"
             .formatted(base, Seam.quote(source), offset, Guess.GAP.flag()));

@@ -6,11 +6,11 @@ import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.Measures;
 import io.tidemark.publish.content.TagTally;
+import io.tidemark.publish.work.Job;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,7 +55,7 @@ final class ContentCheck {
       }
     }
     if (!harms.isEmpty()) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "content_ruined",
           "the content check failed: of the build's %s rows, %s.%s If that is right, add %s"
               .formatted(

@@ -8,7 +8,7 @@ import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;

@@ -2,15 +2,15 @@ package io.tidemark.publish;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.origin.control.Basis;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.VersionHistory;
-import io.tidemark.publish.build.EncodedRow;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
 import io.tidemark.publish.build.Measures;
-import io.tidemark.publish.build.NameSample;
 import io.tidemark.publish.build.SentRows;
-import io.tidemark.publish.build.Weight;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.NameSample;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Weight;
 import java.util.List;
 import java.util.Set;
 
@@ -37,7 +37,7 @@ record Likeness(Measures draft, long base) {
   private void checkSize(String unit, long next, long old) {
     boolean small = old - next > old * MAX_SHRINKAGE;
     if (small || next - old > old * MAX_GROWTH) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "size_changed",
           "the size check failed: the table has %d %s, over %.0f%% %s version %d's %d. If that is right, add %s"
               .formatted(
@@ -85,8 +85,8 @@ record Likeness(Measures draft, long base) {
     }
   }
 
-  private static RefusedException incomplete(String sign) {
-    return new RefusedException(
+  private static NotAllowedException incomplete(String sign) {
+    return new NotAllowedException(
         "unexpected_rows",
         "a part may be missing: the build %s. If the table is whole, give its rows in the stamp or with --expect-rows, or add %s"
             .formatted(sign, Guess.PARTS.flag()));
@@ -132,8 +132,8 @@ record Likeness(Measures draft, long base) {
     }
   }
 
-  private static RefusedException another(String sign) {
-    return new RefusedException(
+  private static NotAllowedException another(String sign) {
+    return new NotAllowedException(
         "another_table",
         "this looks like another table: %s. If it is the right one, add %s"
             .formatted(sign, Guess.TABLE.flag()));

@@ -1,9 +1,9 @@
 package io.tidemark.publish;
 
 import io.tidemark.origin.control.Hold;
-import io.tidemark.publish.build.Baseline;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
+import io.tidemark.publish.upload.Baseline;
+import io.tidemark.publish.work.Job;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.function.Predicate;

@@ -2,13 +2,13 @@ package io.tidemark.publish;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
-import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Point;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.fleet.Continuity;
 import io.tidemark.publish.build.BuildSite;
@@ -24,7 +24,7 @@ public final class Provenance {
   public static void checkLog(@Nullable String logId, BuildSite site) {
     String own = site.catalog().logId().toString();
     if (logId != null && !logId.equals(own)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "another_log",
           "the stamp was cut from another table's or another cluster's log, and means nothing in this one (%s): check --table, or build again from a new cut"
               .formatted(own));
@@ -65,7 +65,7 @@ public final class Provenance {
                     .skip(1)
                     .anyMatch(epoch -> epoch.after() >= request.at());
     if (doubtful) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "another_history",
           "the stamp names no point and no cut that is held, so it may be from before the origins went back to older copies of their disks. Start again from a new cut, and keep its point. Or if they never did, delete \"cut\" and \"chain\" from the stamp");
     }
@@ -96,7 +96,7 @@ public final class Provenance {
     if (adopted > 0
         && cuts.stream().noneMatch(cut -> cut.takenMillis() >= adopted)
         && wholes.stream().noneMatch(build -> build.publishedMillis() >= adopted)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "another_history",
           "no new cut is held at position %d, so it may be from the history that was given up with `adopt`. Start again from a new cut, or if the job began after that, add %s"
               .formatted(request.at(), Guess.CUT.flag()));
@@ -108,15 +108,15 @@ public final class Provenance {
             .noneMatch(
                 cut -> cut.position() != since.position() || cut.takenMillis() > since.millis())
         && wholes.stream().noneMatch(build -> build.commit().index() >= since.index())) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "another_history",
           "all origins have been down together since the last whole build, and no cut vouches for position %d. If they came back on older copies of their disks, it may be from a lost history. Start again from a `cut --stamp`, or if they kept their disks or the job began after that, add %s"
               .formatted(request.at(), Guess.CUT.flag()));
     }
   }
 
-  private static RefusedException abandoned(String what) {
-    return new RefusedException(
+  private static NotAllowedException abandoned(String what) {
+    return new NotAllowedException(
         "another_history",
         what
             + " was taken before the origins went back to older copies of their disks, and means nothing now: start again from a new cut");
@@ -168,8 +168,8 @@ public final class Provenance {
     }
   }
 
-  private static RefusedException used(Published earlier, String difference) {
-    return new RefusedException(
+  private static NotAllowedException used(Published earlier, String difference) {
+    return new NotAllowedException(
         "id_used",
         "this id was used for version %d, %s: nothing was published, so give this build a new --id"
             .formatted(earlier.number(), difference));

@@ -3,39 +3,38 @@ package io.tidemark.publish;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
-import io.tidemark.api.publish.Reverted;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Restriction;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
+import io.tidemark.publish.audit.AuditVerdict;
 import io.tidemark.publish.audit.Rivals;
 import io.tidemark.publish.audit.SeamAudit;
-import io.tidemark.publish.audit.Verdict;
 import io.tidemark.publish.audit.WrongStampException;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Crew;
-import io.tidemark.publish.build.Descent;
 import io.tidemark.publish.build.Draft;
-import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.ErasedRows;
-import io.tidemark.publish.build.Found;
-import io.tidemark.publish.build.Intake;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
-import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.Order;
-import io.tidemark.publish.build.Seam;
 import io.tidemark.publish.build.SentRows;
-import io.tidemark.publish.build.SiftedLog;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.log.SiftedLog;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.merge.Descent;
+import io.tidemark.publish.merge.Found;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.upload.Intake;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -122,7 +121,7 @@ public final class Publication implements AutoCloseable {
     long sentRows = sent.rows();
     Long expected = request.expectRows();
     if (expected != null && expected != sentRows) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "unexpected_rows",
           "the table has %d rows, not the %d expected: a part may be missing"
               .formatted(sentRows, expected));
@@ -148,7 +147,7 @@ public final class Publication implements AutoCloseable {
                 : uploads.stream().map(each -> each.digest().low()).toList());
     VersionHistory history = site.versions().history();
 
-    Lineage lineage = lineage(seam, history);
+    LaterVersionsCheck lineage = lineage(seam, history);
     var rivals =
         new Rivals(
             seam,
@@ -174,7 +173,7 @@ public final class Publication implements AutoCloseable {
       for (int attempt = 1; ; attempt++) {
         try {
           return build(rows, log, seam, basis, audit);
-        } catch (RefusedException e) {
+        } catch (NotAllowedException e) {
           if (e.code().equals(Versions.TABLE_LOST)) {
             // If it was a kept build's edits, this names that build.
             lineage(seam, site.versions().history()).check(basis);
@@ -205,7 +204,7 @@ public final class Publication implements AutoCloseable {
 
   private String audit(SentRows rows, Log log, Rivals rivals, boolean keeps, long head, Job own) {
     var erased = ErasedRows.at(head, site, own);
-    Verdict verdict =
+    AuditVerdict verdict =
         new SeamAudit(log, anchor(), rows, erased.test(), site.workers(), own)
             .run(rivals, lease.after(), head);
     if (verdict.wrong()) {
@@ -217,14 +216,14 @@ public final class Publication implements AutoCloseable {
     return verdict.confirmed() && !request.changedOnly() ? "confirmed" : "could_not_tell";
   }
 
-  private Lineage lineage(Seam seam, VersionHistory history) {
+  private LaterVersionsCheck lineage(Seam seam, VersionHistory history) {
     Set<ChunkId> lost =
         history.all().stream()
             .flatMap(version -> Stream.ofNullable(version.terms().edits()))
             .map(edits -> edits.manifest())
             .filter(site.versions()::isLost)
             .collect(Collectors.toSet());
-    return new Lineage(
+    return new LaterVersionsCheck(
         request,
         seam.reached(site.log(), lease.after()),
         seam.first(),
@@ -271,7 +270,7 @@ public final class Publication implements AutoCloseable {
           && request.ageMs() == null
           && !request.reverts()
           && draft.measures().growsPast(limit.maxBytes())) {
-        throw new RefusedException(limit.kind().code(), limit.refusal());
+        throw new NotAllowedException(limit.kind().code(), limit.refusal());
       }
       EncodedRow overfull = draft.found().newlyOverfull();
       if (overfull != null && !request.forces(Guess.SIZE)) {
@@ -279,7 +278,7 @@ public final class Publication implements AutoCloseable {
       }
       String misfit = draft.found().misfit();
       if (misfit != null) {
-        throw new RefusedException("change_does_not_fit", misfit);
+        throw new NotAllowedException("change_does_not_fit", misfit);
       }
       if (!request.forces(Guess.WINDOW)) {
         checkWindows(draft.found());
@@ -295,6 +294,7 @@ public final class Publication implements AutoCloseable {
         likeness.checkParts(basis.parts(), history, draft.found().lapsed());
       }
       lineage.check(basis);
+      String overruled = checkReverts(draft.found());
       if (base != 0 && !request.forces(Guess.SIZE)) {
         likeness.checkSize(draft.found().lapsed());
       }
@@ -308,8 +308,10 @@ public final class Publication implements AutoCloseable {
           .skip(request.dryRun() ? 0 : 1)
           .forEach(each -> each.trial(draft.measures().position(), basis.files(), job));
       String notice =
-          Optional.ofNullable(DirectWrites.notice(request, lease.after(), site))
-              .orElseGet(() -> revertNotice(descent, seam, history));
+          Stream.of(overruled, DirectWrites.notice(request, lease.after(), site))
+              .filter(Objects::nonNull)
+              .reduce((one, other) -> one + ". Also, " + other)
+              .orElse(null);
       long oldestKept = lineage.oldestKept();
       Long version =
           request.dryRun()
@@ -319,17 +321,22 @@ public final class Publication implements AutoCloseable {
     }
   }
 
-  /** The log still applies a reverted change to a build that lacks it, and the revert then wins. */
-  private static @Nullable String revertNotice(Descent descent, Seam seam, VersionHistory history) {
-    for (var kept : descent.kept()) {
-      Reverted reverted =
-          history.get(kept.version()).map(known -> known.terms().reverted()).orElse(null);
-      if (reverted != null && reverted.through() > seam.first()) {
-        return "version %d reverted changes of '%s' that came while this job ran. The tags and rows that those overwrote keep the values from that revert, and not this build's, until a build from a later cut"
-            .formatted(kept.version(), reverted.writer());
-      }
+  /** Refuses a build whose values a revert would overrule, or if that is forced gives a notice. */
+  private @Nullable String checkReverts(Found findings) {
+    Found.Overruled row = findings.overruled();
+    if (row == null) {
+      return null;
     }
-    return null;
+    String harm =
+        "version %d reverted changes that this build lacks, and the tags that those touched keep their older values in place of the build's, as in the row %s"
+            .formatted(row.version(), row.key());
+    if (request.forces(Guess.REVERT)) {
+      return harm;
+    }
+    throw new NotAllowedException(
+        "base_replaced",
+        "%s. Build again with a stamp from after those changes, or to publish it with those values add %s"
+            .formatted(harm, Guess.REVERT.flag()));
   }
 
   private static void checkWindows(Found findings) {
@@ -340,27 +347,27 @@ public final class Publication implements AutoCloseable {
     String keep = "If the job corrects no counters, add --keep-live-counters";
     throw switch (row.why()) {
       case PAST ->
-          new RefusedException(
+          new NotAllowedException(
               "window_unknown",
               "the row %s has a counter that may have expired, and the origins no longer have the row as it was before the changes that the build lacks. So they cannot tell what the job corrected or dropped from what expired. %s. Otherwise hold a cut from before the job's offsets, or to apply those changes to the build's row as it is, add %s"
                   .formatted(row.key(), keep, Guess.WINDOW.flag()));
       case WINDOW ->
-          new RefusedException(
+          new NotAllowedException(
               "window_unknown",
               "the row %s has a counter of which the build lacks one increment and includes a later one, and the job's window is not the log's. So the origins cannot tell a correction from a late record. %s. Otherwise build from a cut, or to take the difference for a correction, add %s"
                   .formatted(row.key(), keep, Guess.WINDOW.flag()));
       case DELETION ->
-          new RefusedException(
+          new NotAllowedException(
               "expiry_unknown",
               "the build deletes the row %s, which the log has written since the stamp, and the origins no longer have it as the job read it. So they cannot tell whether the job dropped it as expired, which would leave a nightly build's tags in it. Build again from a `cut --stamp`. If the job drops no expired rows, add --expired-by 0, or to take it for a deletion in any case, add %s"
                   .formatted(row.key(), Guess.WINDOW.flag()));
       case BARE ->
-          new RefusedException(
+          new NotAllowedException(
               "expiry_unknown",
               "the row %s is left with no tags by a --changed-only build of release 0.4.1, which this build keeps. That release did not record whether it removed the last tag or gave it a deadline, so the origins cannot tell if the row is empty or absent. Build again from a new cut or later offsets, or to leave such rows out, add %s"
                   .formatted(row.key(), Guess.WINDOW.flag()));
       case EXPIRY ->
-          new RefusedException(
+          new NotAllowedException(
               "expiry_unknown",
               "the build leaves out the row %s or one of its counters, which has since expired for the job but not in the log. The origins cannot tell whether the job dropped it on purpose. %s. Otherwise give the Unix second by which it dropped expired tags as --expired-by, or 0 if it dropped none or went by the time of its stamp"
                   .formatted(row.key(), keep));

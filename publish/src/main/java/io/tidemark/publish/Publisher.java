@@ -2,30 +2,30 @@ package io.tidemark.publish;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.net.FileTrees;
 import io.tidemark.origin.control.Consent;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Rebuilder;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Crew;
-import io.tidemark.publish.build.ErasureLedger;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
-import io.tidemark.publish.build.Log;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.OffsetIndex;
-import io.tidemark.publish.build.RemoteBuilders;
 import io.tidemark.publish.build.Rollback;
 import io.tidemark.publish.build.RollbackReadiness;
-import io.tidemark.publish.build.RoomClaims;
 import io.tidemark.publish.build.SourceLedger;
-import io.tidemark.publish.build.Workers;
+import io.tidemark.publish.erasure.ErasureLedger;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.log.OffsetIndex;
+import io.tidemark.publish.remote.RemoteBuilders;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.RoomClaims;
+import io.tidemark.publish.work.Workers;
 import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -109,7 +109,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
     for (int attempt = 1; ; attempt++) {
       try {
         return rollBack(number, terms, job);
-      } catch (RefusedException e) {
+      } catch (NotAllowedException e) {
         // With its number still free, a version that it read has been replaced or stored afresh.
         if (!e.code().equals("version_moved")
             || site.versions().history().next() != number
@@ -134,7 +134,7 @@ public final class Publisher implements Rebuilder, AutoCloseable {
       VersionHistory history = site.versions().history();
       VersionChain chain = history.get(terms.rollbackOf()).map(Published::chain).orElse(null);
       if (chain == null || chain.snapshot().position() < lease.after()) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "version_gone",
             "version " + terms.rollbackOf() + " is no longer kept: publish its table again");
       }
@@ -157,6 +157,11 @@ public final class Publisher implements Rebuilder, AutoCloseable {
     FeedLog(OriginFeed feed, Workers workers, Path scratch) {
       this.feed = feed;
       offsets = new OffsetIndex(this, workers, feed::through, scratch);
+    }
+
+    @Override
+    public boolean isBeingCopied() {
+      return feed.copyingThrough() > 0;
     }
 
     @Override

@@ -10,16 +10,16 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.export.Export;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.work.Job;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -118,25 +118,10 @@ class ChainDraftTest {
             .findAny()
             .orElseThrow();
     var request =
-        new PublishRequest(
-            "",
-            1,
-            null,
-            null,
-            List.of("line"),
-            null,
-            EnumSet.allOf(Guess.class),
-            false,
-            false,
-            false,
-            null,
-            null,
-            null,
-            null,
-            cut.name(),
-            null,
-            null,
-            null);
+        PublishRequest.builder(1, List.of("line"))
+            .force(EnumSet.allOf(Guess.class))
+            .cut(cut.name())
+            .build();
 
     try (var preparation = new Preparation(origin.site)) {
       preparation.start(cut);

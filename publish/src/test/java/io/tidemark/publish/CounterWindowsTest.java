@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Holders;
-import io.tidemark.core.SourcePast;
 import io.tidemark.core.Tags;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Holders;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;

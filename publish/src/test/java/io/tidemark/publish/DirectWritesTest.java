@@ -10,7 +10,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Terms;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
 import io.tidemark.publish.audit.WrongStampException;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.UnpackedChunk;
 import io.tidemark.origin.control.Hold;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

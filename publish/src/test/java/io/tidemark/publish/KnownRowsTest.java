@@ -9,12 +9,12 @@ import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.MalformedException;
-import io.tidemark.origin.control.RefusedException;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.Received;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.origin.control.NotAllowedException;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.upload.Received;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -163,7 +163,7 @@ class KnownRowsTest {
       Fingerprints known = TestOrigin.prints(publication);
       String digest = send(publication, known, first, List.of("u1", "u2", "u1"));
       assertThatThrownBy(() -> publication.finish(3, digest, null))
-          .isInstanceOf(RefusedException.class)
+          .isInstanceOf(NotAllowedException.class)
           .hasMessageContaining("\"u1\", at t.jsonl line 1 and at t.jsonl line 3");
     }
   }

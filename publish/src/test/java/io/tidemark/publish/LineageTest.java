@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Holders;
-import io.tidemark.core.SourcePast;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Holders;
+import io.tidemark.core.source.SourcePast;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Terms;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -249,25 +249,10 @@ class LineageTest {
   }
 
   private PublishRequest changedOnly(Map<String, Long> offsets) {
-    return new PublishRequest(
-        "",
-        origin.log.head(),
-        offsets,
-        null,
-        List.of("line"),
-        null,
-        Set.of(),
-        false,
-        false,
-        false,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        true,
-        null);
+    return PublishRequest.builder(origin.log.head(), List.of("line"))
+        .offsets(offsets)
+        .partial(true)
+        .build();
   }
 
   @Test

@@ -2,10 +2,10 @@ package io.tidemark.publish;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.row.UnpackedChunk;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.tidemark.publish;
 
-import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.publish.build.SourceLedger;
 import java.util.List;

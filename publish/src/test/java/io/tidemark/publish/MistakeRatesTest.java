@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.publish.Nightly.Work;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package io.tidemark.publish;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Tags;
-import io.tidemark.publish.build.Logged;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.publish.log.Logged;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

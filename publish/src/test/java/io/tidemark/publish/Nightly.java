@@ -3,10 +3,10 @@ package io.tidemark.publish;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Hold;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.audit.WrongStampException;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -217,7 +217,7 @@ final class Nightly implements AutoCloseable {
   String check(Model build, Stamp stamp) throws IOException {
     try {
       return origin.publish(build, TestOrigin.dryRun(stamp)).seam();
-    } catch (WrongStampException | RefusedException e) {
+    } catch (WrongStampException | NotAllowedException e) {
       return "refused: " + e.getMessage();
     }
   }

@@ -27,6 +27,8 @@ import java.util.stream.Stream;
  *   <li>No erasure is reverted. Nor is a row whose erasure stands, as it takes no build.
  *   <li>A revert is no later build. What it left out or overrode stays so, until it is rolled back
  *       or a later one covers the same change.
+ *   <li>A revert starts from the rows as they were before the changes that it leaves out. So what a
+ *       revert before that had to leave in an erased key's row is still there.
  *   <li>A change that overwrites between a cut and its publish hides what the job gave. If it is
  *       left out, the build counts as having changed whatever its job may have.
  * </ul>
@@ -84,7 +86,7 @@ final class PastModel {
   /**
    * @param rows the whole table afterwards
    * @param contested as {@code key/tag}, those that {@code --over-builds} decides. All must be
-   *     named
+   *     named. A row in doubt with no such tag is {@code key/}
    * @param barred the keys that stay wrong because their erasure stands
    */
   record Revert(
@@ -171,21 +173,73 @@ final class PastModel {
     var keeping = replay(without(new Order(now, writer, since, until, false)), now);
     var overriding = replay(without(new Order(now, writer, since, until, true)), now);
     var rows = overBuilds ? overriding : keeping;
+    var logged = log.stream().map(Change::key).collect(Collectors.toSet());
     var contested = new TreeSet<String>();
     var barred = new TreeSet<String>();
-    for (String key : union(live.keySet(), union(keeping.keySet(), overriding.keySet()))) {
+    for (String key :
+        union(logged, union(live.keySet(), union(keeping.keySet(), overriding.keySet())))) {
       var kept = keeping.getOrDefault(key, Map.of());
       var overridden = overriding.getOrDefault(key, Map.of());
       if (!isBarred(key)) {
         union(kept.keySet(), overridden.keySet()).stream()
             .filter(name -> !Objects.equals(kept.get(name), overridden.get(name)))
             .forEach(name -> contested.add(key + "/" + name));
+        if (kept.equals(overridden)
+            && (keeping.containsKey(key) != overriding.containsKey(key) || hides(order, key))) {
+          contested.add(key + "/");
+        }
       } else if (!Objects.equals(live.get(key), rows.get(key))) {
         barred.add(key);
       }
     }
     barred.forEach(key -> rows.compute(key, (_, _) -> live.get(key)));
     return new Revert(rows, contested, barred, order);
+  }
+
+  /** Whether a change of this order hid a job's word, and no change that stays has settled it. */
+  private boolean hides(Order order, String key) {
+    List<Entry> entries = entries(versions.getLast(), _ -> true);
+    for (Change change : log) {
+      for (Entry entry : entries) {
+        if (order.covers(change)
+            && change.key.equals(key)
+            && change.op != Op.INCREMENT
+            && entry instanceof Published build
+            && build.key.equals(key)
+            && build.cut < change.time
+            && change.time < build.time
+            && hidden(change, build).stream().anyMatch(edit -> !isSettled(edit, change, order))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean isSettled(Edit hidden, Change by, Order order) {
+    Set<String> names = union(hidden.set.keySet(), hidden.removed);
+    for (Change later : log) {
+      if (later.key.equals(by.key)
+          && later.time > by.time
+          && reverts(order).stream().noneMatch(each -> each.covers(later))) {
+        switch (later.op) {
+          case PUT, DELETE, ERASE -> {
+            return true;
+          }
+          case SET, REMOVE -> names.removeAll(later.tags.keySet());
+          default -> {}
+        }
+      }
+    }
+    return names.isEmpty() && by.op != Op.PUT && by.op != Op.DELETE;
+  }
+
+  /** Whether it covers a change that no revert of the newest version has. */
+  boolean isNew(Order order) {
+    return log.stream()
+        .filter(order::covers)
+        .anyMatch(
+            change -> versions.getLast().reverts.stream().noneMatch(each -> each.covers(change)));
   }
 
   void commit(long time, Revert revert) {
@@ -225,7 +279,12 @@ final class PastModel {
   }
 
   boolean isBarred(String key) {
+    return isBarred(key, Long.MAX_VALUE);
+  }
+
+  private boolean isBarred(String key, long time) {
     return log.stream()
+        .filter(change -> change.time <= time)
         .filter(
             change -> change.key.equals(key) && (change.op == Op.ERASE || change.op == Op.UNERASE))
         .reduce(false, (_, change) -> change.op == Op.ERASE, (_, later) -> later);
@@ -246,6 +305,7 @@ final class PastModel {
   private List<Entry> without(Order order) {
     Set<String> keys =
         log.stream().filter(order::covers).map(Change::key).collect(Collectors.toSet());
+    long start = startOf(order);
     var leftOut = new LinkedHashMap<Change, Order>();
     var kept = new ArrayList<Entry>();
     for (Entry entry : entries(versions.getLast(), _ -> true)) {
@@ -262,6 +322,7 @@ final class PastModel {
           }
           reverts(order).reversed().stream()
               .filter(each -> each.covers(change))
+              .filter(each -> each.time >= start || !isBarred(change.key, each.time))
               .findFirst()
               .ifPresentOrElse(latest -> leftOut.put(change, latest), () -> kept.add(change));
         }
@@ -279,6 +340,17 @@ final class PastModel {
       }
     }
     return kept;
+  }
+
+  /** The time of the first change that this order, or a revert since that change, leaves out. */
+  private long startOf(Order order) {
+    long start = order.time;
+    for (Order each : reverts(order).reversed()) {
+      if (each.time >= start) {
+        start = log.stream().filter(each::covers).mapToLong(Change::time).reduce(start, Math::min);
+      }
+    }
+    return start;
   }
 
   /** What is left of a build's edit without the tags that these changes touch. */

@@ -7,21 +7,21 @@ import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.RevertReport;
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.formats.Json;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.PastModel.Tag;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import io.tidemark.publish.past.KeyHistory;
 import io.tidemark.publish.past.PastState;
 import io.tidemark.publish.past.Revert;
 import io.tidemark.publish.past.Times;
+import io.tidemark.publish.work.Job;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -194,7 +194,7 @@ class PastPropertyTest implements PastStory.Subject {
     assertThat(report.barredSamples().stream().map(key -> key.replace("\"", "")))
         .containsExactlyInAnyOrderElementsOf(expected.barred());
     assertThat(report.rows() > 0).isEqualTo(!expected.rows().equals(read));
-    if (report.rows() > 0) {
+    if (report.needsVersion()) {
       var deleted = new ArrayList<String>();
       upload(now, parse(out, deleted), deleted, request(true).reverting(report.reverted()));
     }

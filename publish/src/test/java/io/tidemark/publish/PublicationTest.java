@@ -10,18 +10,18 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Consent;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Terms;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.export.Export;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -70,7 +70,7 @@ class PublicationTest {
   private void assertRefused(Model build, Stamp stamp, String words) {
     long next = origin.history().next();
     assertThatThrownBy(() -> publish(build, stamp))
-        .isInstanceOf(RefusedException.class)
+        .isInstanceOf(NotAllowedException.class)
         .hasMessageContaining(words);
     assertThat(origin.history().next()).isEqualTo(next);
   }
@@ -266,17 +266,9 @@ class PublicationTest {
   @Test
   void aDuplicateKeyIsRefusedWithBothPlacesEvenWhenForced() throws IOException {
     var request =
-        new PublishRequest(
-            "",
-            0,
-            null,
-            null,
-            List.of("a.csv line", "b.parquet row"),
-            null,
-            EnumSet.allOf(Guess.class),
-            false,
-            false,
-            false);
+        PublishRequest.builder(0, List.of("a.csv line", "b.parquet row"))
+            .force(EnumSet.allOf(Guess.class))
+            .build();
     try (var publication = new TestPublication(origin.site, request, new Job())) {
       var block = new UploadBlock();
       byte[] row = Model.encode("u\n1", Map.of());

@@ -7,7 +7,7 @@ import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.build.RollbackReadiness;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

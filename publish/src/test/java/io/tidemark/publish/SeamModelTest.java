@@ -2,7 +2,7 @@ package io.tidemark.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.SeamStory.At;
 import io.tidemark.publish.SeamStory.Tag;
 import java.io.IOException;
@@ -66,7 +66,7 @@ class SeamModelTest {
   private String playOrAnswer(SeamStory story) throws IOException {
     try {
       return play(story, false);
-    } catch (RefusedException refusal) {
+    } catch (NotAllowedException refusal) {
       assertThat(refusal).hasMessageContaining("--keep-live-counters");
       assertThat(story.byCut || (story.keyed && story.snapshot)).as(refusal.getMessage()).isFalse();
       story.edits =

@@ -1,6 +1,6 @@
 package io.tidemark.publish;
 
-import io.tidemark.core.Deadlines;
+import io.tidemark.core.row.Deadlines;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

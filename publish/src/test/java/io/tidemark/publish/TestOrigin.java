@@ -13,21 +13,21 @@ import io.tidemark.api.publish.UploadNames;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Features;
 import io.tidemark.core.Point;
-import io.tidemark.core.StateDigest;
-import io.tidemark.core.VersionChain;
 import io.tidemark.core.Write;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.net.SystemClock;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Tenures;
@@ -37,13 +37,13 @@ import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.fleet.Continuity;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.ErasureLedger;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
-import io.tidemark.publish.build.RoomClaims;
-import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.build.ViewedRows;
-import io.tidemark.publish.build.Workers;
+import io.tidemark.publish.erasure.ErasureLedger;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.RoomClaims;
+import io.tidemark.publish.work.Workers;
 import io.tidemark.store.Scan;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
@@ -160,17 +160,11 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   }
 
   private static PublishRequest request(Stamp stamp, Set<Guess> force, boolean dryRun) {
-    return new PublishRequest(
-        "",
-        stamp.at(),
-        stamp.offsets(),
-        null,
-        List.of("t.jsonl line"),
-        null,
-        force,
-        dryRun,
-        false,
-        false);
+    return PublishRequest.builder(stamp.at(), List.of("t.jsonl line"))
+        .offsets(stamp.offsets())
+        .force(force)
+        .dryRun(dryRun)
+        .build();
   }
 
   /** From a job that says by which second it dropped what had expired. */
@@ -190,43 +184,23 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
       boolean changedOnly,
       Long expiredBy,
       boolean liveCounters) {
-    return new PublishRequest(
-        "",
-        stamp.at(),
-        stamp.offsets(),
-        null,
-        List.of("t.jsonl line"),
-        null,
-        force,
-        false,
-        false,
-        false,
-        null,
-        null,
-        null,
-        null,
-        cut,
-        null,
-        changedOnly,
-        expiredBy,
-        null,
-        null,
-        liveCounters);
+    return PublishRequest.builder(stamp.at(), List.of("t.jsonl line"))
+        .offsets(stamp.offsets())
+        .force(force)
+        .cut(cut)
+        .partial(changedOnly)
+        .expiredBy(expiredBy)
+        .liveCounters(liveCounters)
+        .build();
   }
 
   /** A dry run with every check but that on size. */
   static PublishRequest dryRun(Stamp stamp) {
-    return new PublishRequest(
-        "",
-        stamp.at(),
-        stamp.offsets(),
-        null,
-        List.of("t line"),
-        null,
-        Set.of(Guess.SIZE),
-        true,
-        false,
-        false);
+    return PublishRequest.builder(stamp.at(), List.of("t line"))
+        .offsets(stamp.offsets())
+        .force(Set.of(Guess.SIZE))
+        .dryRun(true)
+        .build();
   }
 
   /** Publishes just the rows in which a build differs from what it read at a position. */
@@ -489,7 +463,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   public CompletableFuture<Published> commit(NewVersion version, Premises premises, String ticket) {
     this.premises = premises;
     if (version.number() != published.size() + 1) {
-      return CompletableFuture.failedFuture(new RefusedException("version_moved", "moved"));
+      return CompletableFuture.failedFuture(new NotAllowedException("version_moved", "moved"));
     }
     VersionChain chain = chainOf(version.link());
     tables.add(load(chain));

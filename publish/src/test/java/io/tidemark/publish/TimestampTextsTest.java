@@ -2,8 +2,8 @@ package io.tidemark.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.publish.build.Stamp;
 import io.tidemark.publish.build.TimestampTexts;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

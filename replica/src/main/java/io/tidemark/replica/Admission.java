@@ -4,7 +4,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Tick;
 import io.tidemark.core.VersionId;
-import io.tidemark.core.VersionState;
+import io.tidemark.core.version.VersionState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;

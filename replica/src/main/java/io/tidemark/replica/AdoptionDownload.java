@@ -2,10 +2,10 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.store.Scan;
 import java.util.List;
 import java.util.Optional;

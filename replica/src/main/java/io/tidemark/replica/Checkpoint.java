@@ -1,8 +1,8 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
+import io.tidemark.core.version.ChunkId;
 import java.util.List;
 
 /**

@@ -1,13 +1,13 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Groups;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.version.ChunkId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,23 +2,23 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Features;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Problem;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.replica.Checkpoint.Foreign;
 import io.tidemark.replica.Checkpoint.OnDisk;
 import io.tidemark.replica.Checkpoint.Placed;
 import io.tidemark.replica.Checkpoint.Unplaced;
 import io.tidemark.replica.CheckpointFile.Saved;
-import io.tidemark.store.LeftState;
 import io.tidemark.store.Table;
+import io.tidemark.store.file.LeftState;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -66,7 +66,7 @@ final class Checkpoints implements Keeper {
   private final Supplier<CompletableFuture<Void>> syncLog;
   private final ServedFile lastServed;
   private final LogGap gap;
-  private final DiskRoom room;
+  private final FreeSpaceWatch room;
 
   /**
    * What the catalog names. Whatever of that is on the disk, fetched by this process or an earlier
@@ -130,7 +130,7 @@ final class Checkpoints implements Keeper {
     this.syncLog = syncLog;
     this.keepLogAfter = keepLogAfter;
     this.gap = new LogGap(parts);
-    this.room = new DiskRoom(parts, disk);
+    this.room = new FreeSpaceWatch(parts, disk);
     this.lastServed = new ServedFile(parts, disk, syncLog, this::dropAfter);
   }
 

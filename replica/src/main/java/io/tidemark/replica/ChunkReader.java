@@ -1,8 +1,8 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
-import io.tidemark.core.PackedChunk;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.PackedChunk;
 import io.tidemark.store.ImageChunk;
 import io.tidemark.store.ImageNames;
 import io.tidemark.store.Prepared;

@@ -1,7 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.bulk.Download;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Turn;
 import io.tidemark.store.Prepared;
 import java.util.ArrayDeque;

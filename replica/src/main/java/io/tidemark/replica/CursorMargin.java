@@ -3,21 +3,21 @@ package io.tidemark.replica;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.CursorMove;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
-import io.tidemark.store.Bookmark;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.store.ResumePoint;
 import io.tidemark.store.TableFullException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Keeps the cursors in a shared table's {@link Bookmark} level with its rows. The note has them
+ * Keeps the cursors in a shared table's {@link ResumePoint} level with its rows. The note has them
  * whole, and before each step its margin gains what that step's batches do to them.
  */
 final class CursorMargin {
@@ -25,13 +25,13 @@ final class CursorMargin {
 
   record Entry(BatchId id, CursorMove move) {}
 
-  private final Bookmark bookmark;
+  private final ResumePoint bookmark;
   private int usedBytes;
 
   /** The position to which the note and its margin lead; -1 if that is not known. */
   private long through = -1;
 
-  CursorMargin(Bookmark bookmark) {
+  CursorMargin(ResumePoint bookmark) {
     this.bookmark = bookmark;
   }
 

@@ -2,7 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

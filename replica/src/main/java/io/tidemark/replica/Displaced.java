@@ -2,10 +2,10 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.HeldState;
-import io.tidemark.store.Bookmark;
-import io.tidemark.store.LeftState;
+import io.tidemark.core.fleet.HeldState;
+import io.tidemark.store.ResumePoint;
 import io.tidemark.store.Table;
+import io.tidemark.store.file.LeftState;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record Displaced(
     UUID logId, long version, EpochHistory commit, EpochHistory history, long position) {
   static @Nullable Displaced by(Table table) {
-    Bookmark bookmark = table.bookmark();
+    ResumePoint bookmark = table.bookmark();
     LeftState left = bookmark == null ? null : bookmark.displaced();
     Resumption note = Resumption.of(left);
     return left == null || note == null

@@ -1,6 +1,6 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.store.Scan;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.stream.Feed;
 
 /**

@@ -1,11 +1,11 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
-import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.replica.Damage.Mismatch;
 import io.tidemark.store.Stage;

@@ -2,7 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Problem;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

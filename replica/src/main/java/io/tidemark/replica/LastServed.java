@@ -2,8 +2,8 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.version.Manifest;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -6,7 +6,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.CursorMove;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Groups;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.LogRoom;
 import io.tidemark.core.io.Turn;

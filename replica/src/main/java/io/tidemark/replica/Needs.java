@@ -1,7 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.store.Table;
 import java.util.BitSet;
 import java.util.stream.LongStream;
@@ -26,15 +26,19 @@ final class Needs {
   private final Keeper keeper;
   private final LastServed lastServed;
   private final DeltasOnDisk leftovers;
-  private final WayBack wayBack;
+  private final FallbackCheckpoint fallback;
   private final HeadStart headStart;
 
   /** The served version's snapshot, as last offered. The origins keep it for rollbacks. */
   private @Nullable Step lastOwn;
 
   Needs(
-      ReplicaParts parts, Outcomes outcomes, Admission admission, Keeper keeper, WayBack wayBack) {
-    this.wayBack = wayBack;
+      ReplicaParts parts,
+      Outcomes outcomes,
+      Admission admission,
+      Keeper keeper,
+      FallbackCheckpoint fallback) {
+    this.fallback = fallback;
     this.admission = admission;
     this.parts = parts;
     this.table = parts.table();
@@ -56,7 +60,7 @@ final class Needs {
    * @param staging the step that is being carried out already, if any
    */
   @Nullable Need next(Catalog catalog, Target target, @Nullable Staging staging) {
-    Step back = parts.served().foreign() ? wayBack.step() : null;
+    Step back = parts.served().foreign() ? fallback.step() : null;
     if (back != null) {
       return new Need(back, Reach.SWITCH);
     }
@@ -150,7 +154,7 @@ final class Needs {
           : null;
     }
     if (parts.state().diverged()) {
-      Step back = ifAdmitted(catalog, wayBack.step());
+      Step back = ifAdmitted(catalog, fallback.step());
       back = back != null ? back : deltaOfOverlap(catalog);
       return back != null ? back : repair(catalog, routes, version);
     }

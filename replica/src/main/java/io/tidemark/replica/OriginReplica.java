@@ -2,10 +2,10 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Health;
-import io.tidemark.core.ShardDigests;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Scan;
 import io.tidemark.store.Stage;

@@ -4,6 +4,7 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.VersionId;
 import io.tidemark.store.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +25,11 @@ final class Outcomes {
   private final Drain drain;
   private final Set<List<Transfer>> shunned = new HashSet<>();
   private final Set<List<Transfer>> failed = new HashSet<>();
+  private final Set<List<Transfer>> triedBeside = new HashSet<>();
   private final Set<Long> tooLarge = new HashSet<>();
+
+  /** Deltas that lacked room. They stay out of the way of the snapshot, however long that takes. */
+  private final List<List<Transfer>> passedOver = new ArrayList<>();
 
   /** The versions that did not fit beside the table, with the cap that it had then. */
   private final Map<Long, Long> crowdedOut = new HashMap<>();
@@ -85,9 +90,16 @@ final class Outcomes {
       return;
     }
     log.info("dropped {}: {}", step.describe(), cramped.reason());
+    triedBeside.add(step.links());
     if (!snapshot) {
-      avoid(step, RETRY);
+      passedOver.add(step.links());
     }
+  }
+
+  /** No other way is open, so the deltas that lacked room get another try in a while. */
+  void noWayLeft() {
+    passedOver.forEach(links -> avoid(links, RETRY));
+    passedOver.clear();
   }
 
   private void switched(Step step, Staging.Switched switched) {
@@ -98,6 +110,8 @@ final class Outcomes {
         table.position());
     problem = "";
     failed.clear();
+    triedBeside.clear();
+    passedOver.clear();
     tooLarge.clear();
     crowdedOut.clear();
     repairCrowdedOut = false;
@@ -113,13 +127,13 @@ final class Outcomes {
     // The same manifest may still be had from the network.
     if (step.kind() != Step.Kind.CHECKPOINT) {
       failed.add(step.links());
-      avoid(step, time);
+      avoid(step.links(), time);
     }
   }
 
-  private void avoid(Step step, Duration time) {
-    shunned.add(step.links());
-    parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(step.links()));
+  private void avoid(List<Transfer> links, Duration time) {
+    shunned.add(links);
+    parts.env().loop().schedule(parts.env().jitter(time), () -> shunned.remove(links));
   }
 
   private void trouble(String what) {
@@ -129,12 +143,21 @@ final class Outcomes {
 
   /** Whether a step that loads just these may be tried. */
   boolean usable(List<Transfer> links) {
-    return !shunned.contains(links);
+    return !shunned.contains(links) && !passedOver.contains(links);
   }
 
   /** Whether a step that loads the same has failed since the last switch. */
   boolean failedBefore(Step step) {
     return failed.contains(step.links());
+  }
+
+  boolean anyFailed() {
+    return !failed.isEmpty();
+  }
+
+  /** Whether a step that loads the same has lacked room, which was to lead to a drain. */
+  boolean wasTriedBeside(Step step) {
+    return triedBeside.contains(step.links());
   }
 
   boolean failedToFit(long version) {

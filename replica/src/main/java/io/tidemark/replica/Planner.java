@@ -39,9 +39,9 @@ final class Planner {
   private final Outcomes outcomes;
   private final Admission admission;
   private final Needs needs;
-  private final WayBack wayBack;
+  private final FallbackCheckpoint fallback;
   private final Drain drain;
-  private final Salvage salvage;
+  private final VersionSalvage salvage;
 
   private volatile @Nullable Staging staging;
   private @Nullable Situation planned;
@@ -62,9 +62,9 @@ final class Planner {
     this.drain = new Drain(parts, target);
     this.outcomes = new Outcomes(parts, drain);
     this.admission = new Admission(parts, keeper.lastServed(), target);
-    this.wayBack = new WayBack(parts, keeper);
-    this.salvage = new Salvage(parts, keeper.lastServed(), admission);
-    this.needs = new Needs(parts, outcomes, admission, keeper, wayBack);
+    this.fallback = new FallbackCheckpoint(parts, keeper);
+    this.salvage = new VersionSalvage(parts, keeper.lastServed(), admission);
+    this.needs = new Needs(parts, outcomes, admission, keeper, fallback);
   }
 
   /** Loads the checkpoint before anything else is planned. */
@@ -196,7 +196,7 @@ final class Planner {
     }
     plannedFor = catalog.logId();
     if (staging != null && !admission.admits(catalog, staging.step())) {
-      wayBack.calledOff();
+      fallback.calledOff();
     }
     Needs.Need need = salvage.amend(needs.next(catalog, target, staging), catalog, staging);
     if (staging != null && (need == null || !suits(staging, need, catalog))) {
@@ -208,6 +208,7 @@ final class Planner {
       close();
     }
     if (need == null) {
+      outcomes.noWayLeft();
       return;
     }
     (staging == null ? start(need.step()) : staging).allow(need.reach());
@@ -276,7 +277,7 @@ final class Planner {
             step,
             admission,
             keeper.lastServed(),
-            wayBack,
+            fallback,
             outcomes,
             drain,
             end -> ended(step, end));
@@ -289,7 +290,7 @@ final class Planner {
   }
 
   private void ended(Step step, Staging.End end) {
-    wayBack.ended(Objects.requireNonNull(staging), end);
+    fallback.ended(Objects.requireNonNull(staging), end);
     staging = null;
     reconsider();
     outcomes.note(step, end);
@@ -340,9 +341,15 @@ final class Planner {
     return planned == null || (staging != null && staging.released());
   }
 
-  /** Whether the step under way is one that has already failed. */
+  /** Whether the step under way repeats one that has failed, or follows a drain that has. */
   boolean retrying() {
-    return staging != null && outcomes.failedBefore(staging.step());
+    if (staging == null) {
+      return false;
+    }
+    return parts.state().emptied()
+        ? outcomes.anyFailed()
+        : outcomes.failedBefore(staging.step())
+            || (staging.hasStage() && outcomes.wasTriedBeside(staging.step()));
   }
 
   /** Safe on any thread. */
@@ -368,7 +375,7 @@ final class Planner {
   boolean isStranded(Catalog catalog, Target target) {
     Served served = parts.served();
     return (staging == null || !staging.begun())
-        && !wayBack.isDue()
+        && !fallback.isDue()
         && (served.block() == Served.Block.MEMORY_FULL
             || (outcomes.failedToFit(target.wanted(catalog))
                 && (served.logIsGone(catalog) || parts.state().emptied())));

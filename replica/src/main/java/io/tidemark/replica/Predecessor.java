@@ -3,7 +3,7 @@ package io.tidemark.replica;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
-import io.tidemark.core.HeldState;
+import io.tidemark.core.fleet.HeldState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

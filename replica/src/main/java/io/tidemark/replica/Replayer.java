@@ -4,8 +4,8 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
 import io.tidemark.core.CursorMove;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.store.Stage;
 import java.util.ArrayList;
 import java.util.Objects;
@@ -32,6 +32,11 @@ final class Replayer implements ReplayPass.Witness {
 
   /** A pass takes at most this part of the table's memory, but may take so many bytes. */
   private static final int TABLE_SHARE = 8;
+
+  /**
+   * For a first load, which has no other version beside it. A second pass must wait for its end.
+   */
+  private static final int FIRST_TABLE_SHARE = 3;
 
   private static final long SMALL_PASS_BYTES = 32 << 20;
   private static final long LEAST_PASS_BYTES = 1 << 20;
@@ -95,7 +100,8 @@ final class Replayer implements ReplayPass.Witness {
     // The rows may grow by as much again, and the table that is served goes on changing too.
     long roomBytes = (parts.table().memoryCapBytes() / 20 * 19 - tableBytes) / 3;
     if (roomBytes >= LEAST_PASS_BYTES) {
-      long most = Math.min(roomBytes, Math.max(SMALL_PASS_BYTES, tableBytes / TABLE_SHARE));
+      int share = parts.table().loaded() ? TABLE_SHARE : FIRST_TABLE_SHARE;
+      long most = Math.min(roomBytes, Math.max(SMALL_PASS_BYTES, tableBytes / share));
       pass =
           new ReplayPass(
               parts, staged.startReplay(), reader, staged.position(), chain, most, this, wake);

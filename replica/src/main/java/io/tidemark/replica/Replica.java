@@ -10,10 +10,10 @@ import io.tidemark.core.Problem;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.core.VersionId;
-import io.tidemark.core.VersionStates;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.version.VersionStates;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
@@ -553,7 +553,7 @@ public final class Replica {
   }
 
   private <T> CompletableFuture<T> ifSound(Supplier<T> pin, Function<T, Scan> scanOf) {
-    return Handover.of(
+    return ScanRequest.of(
         () -> {
           if (!sound()) {
             String reason = "the table cannot be read: " + health().reason();

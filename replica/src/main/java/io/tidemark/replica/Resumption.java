@@ -1,18 +1,19 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.MalformedException;
-import io.tidemark.store.LeftState;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.store.file.LeftState;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The note in a shared table's {@link io.tidemark.store.Bookmark}: which history its state is of.
+ * The note in a shared table's {@link io.tidemark.store.ResumePoint}: which history its state is
+ * of.
  *
  * @param commit the history of its version's commit
  * @param cursors at some position of that history, from which the log can carry them on

@@ -1,12 +1,12 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Footprint;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.version.Footprint;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import java.time.Duration;
@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * <p>The served rows are then dropped after a {@link Drain}, and reads are refused until it is
  * loaded. A host with a review goes that way only if its table can never catch up: it has filled
  * the memory cap, has lost its log, or has rotted whole. If the host may yet veto the snapshot, is
- * its canary, or it may not fit, the rows are dropped only once there is a {@link WayBack}.
+ * its canary, or it may not fit, the rows are dropped only once there is a {@link
+ * FallbackCheckpoint}.
  */
 final class Room {
   private static final Logger log = LoggerFactory.getLogger(Room.class);
@@ -45,7 +46,7 @@ final class Room {
   private final Table table;
   private final Step step;
   private final ChainDownload download;
-  private final WayBack wayBack;
+  private final FallbackCheckpoint fallback;
   private final Outcomes outcomes;
   private final Drain drain;
   private final Growth growth = new Growth();
@@ -63,11 +64,11 @@ final class Room {
       ReplicaParts parts,
       Step step,
       ChainDownload download,
-      WayBack wayBack,
+      FallbackCheckpoint fallback,
       Outcomes outcomes,
       Drain drain) {
     this.step = step;
-    this.wayBack = wayBack;
+    this.fallback = fallback;
     this.parts = parts;
     this.table = parts.table();
     this.download = download;
@@ -103,7 +104,7 @@ final class Room {
     if (due && !parts.state().admitted() && !admission.admitsTable()) {
       return serving && !failedBeside ? Answer.GO : inPlaceOfUnservable(manifest, failedBeside);
     }
-    boolean worthTrying = wayBack.worthTrying(step.manifests(), manifest);
+    boolean worthTrying = fallback.worthTrying(step.manifests(), manifest);
     if (due && hasLostItsLog() && (!serving || worthTrying)) {
       return failedBeside ? drainAndEmpty(false, serving && mayFail(manifest)) : Answer.GO;
     }
@@ -139,7 +140,7 @@ final class Room {
     return table.loaded()
             && outcomes.failedBeside(step)
             && !parts.observer().reviews()
-            && wayBack.worthTrying(step.manifests(), manifest)
+            && fallback.worthTrying(step.manifests(), manifest)
         ? drainAndEmpty(true, !table.hasRoomInstead(manifest))
         : Answer.GO;
   }
@@ -258,19 +259,21 @@ final class Room {
     if (settled == null || (settled.isDone() && !refreshes && table.position() != stuckAt)) {
       settled = settle();
     }
-    WayBack.State back = needsWayBack ? wayBack.prepare() : WayBack.State.OPEN;
+    FallbackCheckpoint.State back =
+        needsWayBack ? fallback.prepare() : FallbackCheckpoint.State.OPEN;
     if (!settled.isDone()) {
       return Answer.WAIT;
     }
     // A disk that has failed to take the snapshot may not give the checkpoint back either.
     boolean moving = parts.served().moving();
-    if (back == WayBack.State.CLOSED || (!stored && (needsWayBack || (refreshes && moving)))) {
+    if (back == FallbackCheckpoint.State.CLOSED
+        || (!stored && (needsWayBack || (refreshes && moving)))) {
       return Answer.NO_WAY_BACK;
     }
     // A checkpoint that starts meanwhile only delays the drop, or a busy host would never get
     // there.
-    draining = back == WayBack.State.OPEN || drain.request() != 0;
-    if (draining && drain.isComplete() && back == WayBack.State.OPEN) {
+    draining = back == FallbackCheckpoint.State.OPEN || drain.request() != 0;
+    if (draining && drain.isComplete() && back == FallbackCheckpoint.State.OPEN) {
       draining = false;
       empty();
     }

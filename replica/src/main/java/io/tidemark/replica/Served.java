@@ -4,17 +4,17 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
 import io.tidemark.core.CursorMove;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.GroupDigests;
-import io.tidemark.core.HeldState;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.core.io.Env;
-import io.tidemark.store.Bookmark;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.store.NotReadyException;
+import io.tidemark.store.ResumePoint;
 import io.tidemark.store.Scan;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
@@ -55,7 +55,7 @@ final class Served {
   private final Env env;
   private final Feed feed;
   private final Table table;
-  private final @Nullable Bookmark bookmark;
+  private final @Nullable ResumePoint bookmark;
   private final @Nullable CursorMargin margin;
   private final LogReader reader;
   private final Freshness freshness;
@@ -129,7 +129,7 @@ final class Served {
 
   /** Goes on from the state of a shared table that was taken over. */
   void resume() {
-    Bookmark left = Objects.requireNonNull(bookmark);
+    ResumePoint left = Objects.requireNonNull(bookmark);
     Resumption state = Resumption.decode(left.note());
     switched(state.logId(), left.chain(), true, state.commit());
     tickEpoch = left.tickEpoch();

@@ -2,12 +2,12 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.row.UnpackedChunk;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.store.ImageWriter;
 import io.tidemark.store.Scan;
 import java.io.IOException;

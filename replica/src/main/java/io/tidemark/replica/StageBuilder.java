@@ -1,13 +1,13 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Footprint;
 import io.tidemark.core.Groups;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.Footprint;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.store.Prepared;
 import io.tidemark.store.PreparedChunk;
 import io.tidemark.store.Stage;

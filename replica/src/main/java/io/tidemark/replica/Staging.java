@@ -2,15 +2,15 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
@@ -118,7 +118,7 @@ final class Staging implements StageBuilder.Owner {
       Step step,
       Admission admission,
       LastServed lastServed,
-      WayBack wayBack,
+      FallbackCheckpoint fallback,
       Outcomes outcomes,
       Drain drain,
       Consumer<End> onEnd) {
@@ -131,19 +131,19 @@ final class Staging implements StageBuilder.Owner {
     this.seenAppliedBytes = parts.served().appliedBytes();
     this.onEnd = onEnd;
 
-    this.undoesDrop = wayBack.is(step) && step.kind() == Step.Kind.CHECKPOINT;
+    this.undoesDrop = fallback.is(step) && step.kind() == Step.Kind.CHECKPOINT;
     this.sameHistory = continuesServed();
 
     if (table.loaded() && !sameHistory) {
       parts.feed().setFormerLogAside();
     }
-    boolean own = step.kind() == Step.Kind.CHECKPOINT || wayBack.is(step);
+    boolean own = step.kind() == Step.Kind.CHECKPOINT || fallback.is(step);
     var how = own ? Chunks.Fetch.LOCAL : Chunks.Fetch.TABLE;
     Groups groups = step.bringsGroups() ? table.groups() : parts.damage().kept(table.groups());
     download =
         new ChainDownload(parts, step, how, groups, !sameHistory && !outcomes.failedBeside(step));
     builder = new StageBuilder(parts, step, download, this);
-    room = new Room(parts, step, download, wayBack, outcomes, drain);
+    room = new Room(parts, step, download, fallback, outcomes, drain);
     download.manifests().whenCompleteAsync(this::onManifests, parts.env().loop());
   }
 
@@ -709,6 +709,10 @@ final class Staging implements StageBuilder.Owner {
   /** Whether it is applying another history's log, to take the place of the table. */
   boolean adopting() {
     return builder.loaded() && !sameHistory;
+  }
+
+  boolean hasStage() {
+    return stage != null;
   }
 
   boolean begun() {

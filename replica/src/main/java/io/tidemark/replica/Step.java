@@ -2,13 +2,13 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Shards;
-import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.VersionChain;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.CursorMove;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Span;
-import io.tidemark.core.Standing;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.Span;
+import io.tidemark.core.source.TakeoverStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +58,9 @@ final class TableCursors {
         sources.put(own.name(), known.with(join(known.past(), own.past())));
       }
     }
-    var standings = new TreeMap<String, Standing>();
+    var standings = new TreeMap<String, TakeoverStatus>();
     logged.standings().forEach(standing -> standings.put(standing.source(), standing));
-    for (Standing own : manifest.standings()) {
+    for (TakeoverStatus own : manifest.standings()) {
       if (standingsMoved.getOrDefault(own.source(), start) <= manifest.position()) {
         standings.put(own.source(), own);
       }

@@ -2,7 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.HeldState;
+import io.tidemark.core.fleet.HeldState;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

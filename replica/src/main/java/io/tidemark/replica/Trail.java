@@ -1,9 +1,9 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.digest.StateDigest;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
 
 /**
  * Bounds how much of the log is unpacked at once, in changes and in bytes. Neither a count nor a

@@ -1,8 +1,8 @@
 package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.VersionState;
-import io.tidemark.core.VersionStates;
+import io.tidemark.core.version.VersionState;
+import io.tidemark.core.version.VersionStates;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a host may serve a version. Readiness, planning and the switch all go by {@link #of}. */

@@ -21,7 +21,7 @@ class HandoverTest {
       var loop = new ArrayList<Runnable>();
       var waiting = new ArrayList<CompletableFuture<Scan>>();
       waiting.add(
-          Handover.of(
+          ScanRequest.of(
               () -> {
                 if (timesOut) {
                   waiting.getFirst().completeExceptionally(new TimeoutException());

@@ -25,7 +25,10 @@ final class Host implements AutoCloseable {
   private final SimHost host;
   private final Versions versions;
   TableSettings table = TableSettings.defaults();
-  ReplicaSettings settings = ReplicaSettings.defaults();
+
+  /** As on a machine of eight cores or more, whichever runs the test. */
+  ReplicaSettings settings = ReplicaSettings.defaults().withStagingCores(4);
+
   Observer observer = Observer.NONE;
 
   /** What the budget is charged for each piece of background work. */

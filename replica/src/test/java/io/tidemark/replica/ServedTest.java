@@ -6,15 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Point;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.VersionId;
 import io.tidemark.core.Write;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;

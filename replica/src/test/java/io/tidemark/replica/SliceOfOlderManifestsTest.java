@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Health;
 import io.tidemark.core.Slice;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.simkit.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -9,13 +9,13 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Rot;
 import io.tidemark.store.Table;
@@ -170,7 +170,7 @@ class StagingTest {
             step,
             admission,
             LastServed.NONE,
-            new WayBack(parts, Keeper.NONE),
+            new FallbackCheckpoint(parts, Keeper.NONE),
             new Outcomes(parts, drain),
             drain,
             ends::add);

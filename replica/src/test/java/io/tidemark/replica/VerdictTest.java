@@ -1,17 +1,17 @@
 package io.tidemark.replica;
 
-import static io.tidemark.core.VersionState.HALTED;
-import static io.tidemark.core.VersionState.LIVE;
-import static io.tidemark.core.VersionState.QUEUED;
-import static io.tidemark.core.VersionState.RETIRED;
-import static io.tidemark.core.VersionState.ROLLED_BACK;
-import static io.tidemark.core.VersionState.ROLLING;
-import static io.tidemark.core.VersionState.WITHDRAWN;
+import static io.tidemark.core.version.VersionState.HALTED;
+import static io.tidemark.core.version.VersionState.LIVE;
+import static io.tidemark.core.version.VersionState.QUEUED;
+import static io.tidemark.core.version.VersionState.RETIRED;
+import static io.tidemark.core.version.VersionState.ROLLED_BACK;
+import static io.tidemark.core.version.VersionState.ROLLING;
+import static io.tidemark.core.version.VersionState.WITHDRAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.VersionState;
-import io.tidemark.core.VersionStates;
+import io.tidemark.core.version.VersionState;
+import io.tidemark.core.version.VersionStates;
 import io.tidemark.replica.Verdict.Evidence;
 import io.tidemark.replica.Verdict.Note;
 import java.util.Arrays;

@@ -1,20 +1,27 @@
 package io.tidemark.replica;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Catalog;
+import io.tidemark.core.Health;
+import io.tidemark.core.Point;
 import io.tidemark.core.Tick;
-import io.tidemark.core.UnknownFields;
+import io.tidemark.core.codec.UnknownFields;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The time and freshness of views around a first load, a failing refresh and a takeover. */
 class WhatViewsAreToldTest {
@@ -92,6 +99,51 @@ class WhatViewsAreToldTest {
       assertThat(host.replica.table().version()).isEqualTo(live);
       assertThat(host.replica.table().freshAsOfNanos()).isLessThanOrEqualTo(dueNanos);
     }
+  }
+
+  /** A try takes longer than a failed way is avoided for. A chain holds its base's rows too. */
+  @ParameterizedTest(name = "{0} rows, with a snapshot of its own: {1}")
+  @CsvSource({"120, true, false", "120, false, true", "300, false, true"})
+  void aRefreshThatSlowlyMeetsTheCapAddsStalenessUnlessADrainMakesRoom(
+      int rows, boolean ownSnapshot, boolean leftBehind) {
+    publishBlobs(120, "a");
+    Catalog.Version base = versions.cutSnapshot();
+    try (var host = new Host(sim, versions)) {
+      host.table = host.table.withMemoryCapBytes(13 << 20);
+      host.start();
+      host.pieceCost = Duration.ofMillis(300);
+      Catalog.Version built = publishBlobs(rows, "b");
+      var next =
+          new Catalog.Version(
+              built.number(),
+              (ownSnapshot ? versions.cutSnapshot() : built).chain(),
+              built.deltas(),
+              Point.NONE,
+              0);
+      versions.feed.catalog =
+          rolling(versions.feed.catalog.revision() + 1, List.of(base, next), base.number(), 1)
+              .withFeatures(versions.features);
+      var activities = new ArrayList<>(List.of(""));
+      sim.runUntil(
+          () -> {
+            Health health = host.replica.health();
+            if (!activities.getLast().equals(health.reason())) {
+              activities.add(health.reason());
+            }
+            return health.leftBehind() || health.version() == next.number();
+          },
+          ofMinutes(20));
+      assertThat(host.replica.health().leftBehind()).isEqualTo(leftBehind);
+      assertThat(activities).containsOnlyOnce("loading the delta to version " + next.number());
+    }
+  }
+
+  private Catalog.Version publishBlobs(int count, String letter) {
+    return versions.publish(table -> {
+      for (int i = 0; i < count; i++) {
+        table.put("blob" + i, Map.of("blob", letter.repeat(60_000)));
+      }
+    });
   }
 
   private static Catalog rolling(

@@ -2,6 +2,7 @@ package io.tidemark.store;
 
 import static org.junit.platform.commons.support.ReflectionSupport.tryToReadFieldValue;
 
+import io.tidemark.store.memory.Block;
 import java.util.List;
 import java.util.NavigableMap;
 import org.junit.platform.commons.function.Try;

@@ -3,15 +3,15 @@ package io.tidemark.publish;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.publish.audit.AuditVerdict;
 import io.tidemark.publish.audit.Rivals;
 import io.tidemark.publish.audit.SeamAudit;
-import io.tidemark.publish.audit.Verdict;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.Spill;
-import io.tidemark.publish.build.Stamp;
-import io.tidemark.publish.build.UploadedRows;
-import io.tidemark.publish.build.Workers;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.upload.UploadedRows;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Spill;
+import io.tidemark.publish.work.Workers;
 import io.tidemark.rig.workload.Churn;
 import io.tidemark.rig.workload.Workload;
 import java.io.IOException;
@@ -78,7 +78,7 @@ class SeamAuditRatesTest {
           night.build(churn, spill);
           var rows = new UploadedRows(spill, List.of(""));
           Stamp right = night.stamp(_ -> 0);
-          Verdict verdict = audit(night, rows, right, workers);
+          AuditVerdict verdict = audit(night, rows, right, workers);
           var line =
               new StringBuilder(
                   "feed=%s seed=%d churn=%s whole=%s right=%s"
@@ -89,7 +89,7 @@ class SeamAuditRatesTest {
           boolean sound = !verdict.wrong();
           for (var wrong : wrongStamps(night, feed).entrySet()) {
             Stamp stamp = wrong.getValue();
-            Verdict found = audit(night, rows, stamp, workers);
+            AuditVerdict found = audit(night, rows, stamp, workers);
             Long off = error(found, stamp, right);
             line.append(" %s=%s/%s".formatted(wrong.getKey(), word(found), off));
             sound &= blind ? !found.confirmed() : off != null && off <= TOLERANCE;
@@ -104,7 +104,7 @@ class SeamAuditRatesTest {
     assertThat(errors).isEmpty();
   }
 
-  private static String word(Verdict verdict) {
+  private static String word(AuditVerdict verdict) {
     return verdict.wrong() ? "refused" : verdict.confirmed() ? "confirmed" : "unsure";
   }
 
@@ -119,7 +119,7 @@ class SeamAuditRatesTest {
     return stamps;
   }
 
-  private static Verdict audit(Night night, UploadedRows rows, Stamp stamp, Workers workers) {
+  private static AuditVerdict audit(Night night, UploadedRows rows, Stamp stamp, Workers workers) {
     var job = new Job();
     Seam seam = Seam.locate(stamp, night, 0, night.head(), new Seam.Known(0, Map.of()), 0, job);
     var nothingKnown =
@@ -132,7 +132,7 @@ class SeamAuditRatesTest {
    * How far a stamp that is corrected as its refusal says remains from the right one, on its worst
    * axis; null if it was not refused.
    */
-  private static Long error(Verdict verdict, Stamp stamp, Stamp right) {
+  private static Long error(AuditVerdict verdict, Stamp stamp, Stamp right) {
     if (!verdict.wrong()) {
       return null;
     }

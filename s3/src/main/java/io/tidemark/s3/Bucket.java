@@ -46,7 +46,7 @@ final class Bucket {
   private static final String REPLACED_CHARACTER = Character.toString(0xFFFD);
 
   final String name;
-  private final Map<String, Entry> seen = new ConcurrentHashMap<>();
+  private final Map<String, ObjectEntry> seen = new ConcurrentHashMap<>();
   private @Nullable S3Client client;
 
   Bucket(String name) {
@@ -165,15 +165,15 @@ final class Bucket {
                     List.of(it.contentLength(), String.valueOf(it.eTag()), it.metadata())));
   }
 
-  Entry find(String key) throws IOException {
-    Entry entry = key.isEmpty() ? Entry.folder(key) : seen.get(key);
+  ObjectEntry find(String key) throws IOException {
+    ObjectEntry entry = key.isEmpty() ? ObjectEntry.folder(key) : seen.get(key);
     if (entry != null) {
       return entry;
     }
     IOException noObject = null;
     try {
       var head = head(key);
-      entry = Entry.object(key, head.contentLength(), head.eTag(), head.lastModified());
+      entry = ObjectEntry.object(key, head.contentLength(), head.eTag(), head.lastModified());
     } catch (IOException e) {
       // A grant for a prefix does not cover the key of that name, and AWS then answers 403.
       if (!(e.getCause() instanceof S3Exception refusal) || refusal.statusCode() / 100 != 4) {
@@ -191,12 +191,13 @@ final class Bucket {
   }
 
   /** Some tools mark a folder with an empty object of its name. Any other namesake is ambiguous. */
-  private Entry folderInPlaceOf(@Nullable Entry namesake, String key) throws IOException {
+  private ObjectEntry folderInPlaceOf(@Nullable ObjectEntry namesake, String key)
+      throws IOException {
     if (key.isEmpty() || key.endsWith("/") || (namesake != null && namesake.size() > 0)) {
       throw new FileSystemException(
           url(key + "/"), null, "this folder has no name, or that of a file");
     }
-    return Entry.folder(key);
+    return ObjectEntry.folder(key);
   }
 
   /** A listing up to its stated end, or else up to its first entry. */
@@ -232,7 +233,7 @@ final class Bucket {
   /** The keys of the objects and folders directly in a folder. */
   Set<String> list(String folder) throws IOException {
     String prefix = folder.isEmpty() ? "" : folder + "/";
-    var entries = new TreeMap<String, Entry>();
+    var entries = new TreeMap<String, ObjectEntry>();
     var pages = pages(prefix, false);
     if (folder.contains(REPLACED_CHARACTER) && pages.stream().noneMatch(Bucket::hasEntries)) {
       throw new FileSystemException(
@@ -242,7 +243,7 @@ final class Bucket {
       if (!object.key().endsWith("/")) {
         entries.put(
             object.key(),
-            Entry.object(object.key(), object.size(), object.eTag(), object.lastModified()));
+            ObjectEntry.object(object.key(), object.size(), object.eTag(), object.lastModified()));
       }
     }
     for (var inner : pages.stream().flatMap(page -> page.commonPrefixes().stream()).toList()) {

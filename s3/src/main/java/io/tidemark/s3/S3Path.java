@@ -41,8 +41,8 @@ public final class S3Path implements Path {
   }
 
   /** Begins an object, which appears only if the upload is committed. */
-  public Upload upload(boolean replace) {
-    return new Upload(system.bucket, key(), replace);
+  public ObjectUpload upload(boolean replace) {
+    return new ObjectUpload(system.bucket, key(), replace);
   }
 
   Bucket bucket() {

@@ -26,8 +26,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@link java.nio.file.Files} can do in a bucket: list, read and delete. An {@link Upload}
- * writes.
+ * What {@link java.nio.file.Files} can do in a bucket: list, read and delete. An {@link
+ * ObjectUpload} writes.
  */
 final class S3Provider extends FileSystemProvider {
   @Override
@@ -43,11 +43,11 @@ final class S3Provider extends FileSystemProvider {
       throw new UnsupportedOperationException();
     }
     var object = (S3Path) path;
-    Entry entry = object.bucket().find(object.key());
+    ObjectEntry entry = object.bucket().find(object.key());
     if (entry.isDirectory()) {
       throw new FileSystemException(path.toString(), null, "it is a folder");
     }
-    return new Download(object.bucket(), entry);
+    return new ObjectDownload(object.bucket(), entry);
   }
 
   @Override

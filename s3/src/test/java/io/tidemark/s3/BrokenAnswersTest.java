@@ -118,7 +118,7 @@ class BrokenAnswersTest {
 
   @Test
   void failsIfThePartsWereNeverJoined() throws IOException {
-    Upload upload =
+    ObjectUpload upload =
         served(
                 call -> {
                   call.getResponseHeaders().add("ETag", "\"part\"");
@@ -140,7 +140,7 @@ class BrokenAnswersTest {
   @ValueSource(booleans = {true, false})
   void tellsItsOwnObjectFromAnothers(boolean own) throws IOException {
     var mark = new AtomicReference<String>();
-    Upload upload =
+    ObjectUpload upload =
         served(
                 call -> {
                   if (call.getRequestMethod().equals("PUT")) {

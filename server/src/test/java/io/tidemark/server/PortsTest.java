@@ -11,7 +11,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Failures;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;

@@ -1,6 +1,6 @@
 package io.tidemark.sidecar;
 
-import io.tidemark.core.CallerWatch;
+import io.tidemark.core.fleet.CallerWatch;
 import io.tidemark.net.tls.Peer;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;

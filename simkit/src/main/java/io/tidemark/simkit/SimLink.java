@@ -1,7 +1,7 @@
 package io.tidemark.simkit;
 
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.SendTimes;
 import java.time.Duration;

@@ -1,6 +1,10 @@
 package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.file.AgentFiles;
+import io.tidemark.store.file.FileLabel;
+import io.tidemark.store.memory.FileCalls;
+import io.tidemark.store.memory.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -111,7 +115,7 @@ public final class AttachedTable implements AutoCloseable {
     try {
       FileSource current = source;
       if (current != null
-          && (current.mayBeSuperseded() || Files.exists(path) || TableList.rulesOut(path))) {
+          && (current.mayBeSuperseded() || Files.exists(path) || AgentFiles.rulesOut(path))) {
         follow();
       }
     } catch (IOException e) {
@@ -130,7 +134,7 @@ public final class AttachedTable implements AutoCloseable {
     reachedLogMillis = current == null ? reachedLogMillis : current.logFreshMillis();
     int descriptor;
     try {
-      descriptor = Libc.open(path, false);
+      descriptor = FileCalls.open(path, false);
     } catch (NoSuchFileException e) {
       // The writer needs its memory, or the table was dropped.
       if (reached != null) {
@@ -141,7 +145,7 @@ public final class AttachedTable implements AutoCloseable {
     }
     FileLabel label = FileLabel.read(descriptor, path);
     if (current != null && current.id == label.id()) {
-      Libc.attempt("close", descriptor);
+      FileCalls.attempt("close", descriptor);
       return current;
     }
     FileSource next;

@@ -1,6 +1,9 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

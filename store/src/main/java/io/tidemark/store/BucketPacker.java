@@ -1,9 +1,13 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Footprint;
-import io.tidemark.core.RowLayout;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.version.Footprint;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
 import java.util.Arrays;
 
 /** Collects a shard's small rows, and writes them as {@link Buckets}. Belongs to the writer. */
@@ -59,7 +63,7 @@ final class BucketPacker {
   /**
    * Gives each row its bucket. Returns false if keys were made to collide, so that one overflows.
    *
-   * @throws io.tidemark.core.MalformedException if a key was added twice
+   * @throws io.tidemark.core.codec.MalformedException if a key was added twice
    */
   boolean sort() {
     heads = new int[bucketsFor(rows.length())];
@@ -108,13 +112,14 @@ final class BucketPacker {
    * Appends the sorted rows as an {@link ImageChunk} holds them: the sizes, and then the buckets.
    */
   void writeTo(Encoder out, int shard) {
+    out.reserve(rows.length() + (Long.BYTES + 3) * (sizes.length + 1));
     out.varint(sizes.length);
     Arrays.stream(sizes).forEach(out::varint);
     for (int number = 0; number < sizes.length; number++) {
       int start = out.length();
       byte[] to = out.reserve(sizes[number]);
       out.length(gather(number, to, start + Long.BYTES));
-      long sum = Seal.sumOf(to, start + Long.BYTES, sizes[number] - Long.BYTES);
+      long sum = BlockChecksum.sumOf(to, start + Long.BYTES, sizes[number] - Long.BYTES);
       RowLayout.putWord(to, start, Buckets.checksum(sizes.length, shard, number, sum));
     }
   }

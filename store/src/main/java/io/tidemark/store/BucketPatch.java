@@ -1,8 +1,12 @@
 package io.tidemark.store;
 
-import static io.tidemark.store.Space.MEMORY;
+import static io.tidemark.store.memory.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.lang.foreign.MemorySegment;
 
 /**

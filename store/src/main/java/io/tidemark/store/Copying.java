@@ -1,5 +1,9 @@
 package io.tidemark.store;
 
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -84,7 +88,7 @@ abstract sealed class Copying permits ImageFilling, SnapshotCopying {
     long hashed = Slot.ofHash(keyHash);
     Block.writeHeader(block, step, hashed, shard.number, length);
     Block.write(Block.body(block), bytes, offset, length);
-    Seal.write(block, Slot.ROW, sum);
+    BlockChecksum.write(block, Slot.ROW, sum);
     long slot = Slot.withAddress(hashed | Slot.ROW, block);
     int position = Index.positionOf(shard.index, slot, 0);
     if (position < 0) {

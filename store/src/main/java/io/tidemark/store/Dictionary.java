@@ -1,12 +1,12 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Footprint;
 import io.tidemark.core.Limits;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowUnpacker;
 import io.tidemark.core.Shards;
-import io.tidemark.core.TagList;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowUnpacker;
+import io.tidemark.core.row.TagList;
+import io.tidemark.core.version.Footprint;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Longs;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowLayout;
 
 /** Makes a whole row from a partial one and the served one: see {@link Edits}. For one thread. */
 final class EditMerger {

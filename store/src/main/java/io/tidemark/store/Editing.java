@@ -1,10 +1,13 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -174,7 +177,7 @@ final class Editing {
         return edits.applyNow(entries, entry, row, shard, slot);
       }
       long usedBefore = engine.allocator.usedBytes();
-      var drafts = new ArrayList<Draft>(1);
+      var drafts = new ArrayList<ImageDraft>(1);
       engine.drafting.allOrNone(
           engine::requireRoomToReplay, () -> drafts.add(engine.rows.draft(row, shard, null)));
       engine.rows.link(drafts.getFirst());

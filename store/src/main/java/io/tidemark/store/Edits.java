@@ -1,12 +1,15 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -82,7 +85,7 @@ final class Edits {
   }
 
   /** The log has changed a row that may be partial. */
-  void onDrafted(RowChanges row, Draft draft) {
+  void onDrafted(RowChanges row, ImageDraft draft) {
     if (!Slot.live(draft.slot() == 0 ? draft.previous() : draft.slot()) && !isEmpty()) {
       emptied.leftAbsent(row);
     }

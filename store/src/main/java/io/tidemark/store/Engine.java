@@ -1,6 +1,16 @@
 package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.file.Floor;
+import io.tidemark.store.file.SharedPath;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Allowance;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.FileSlabs;
+import io.tidemark.store.memory.Pins;
+import io.tidemark.store.memory.PrivateSlabs;
+import io.tidemark.store.memory.SlabSource;
+import io.tidemark.store.memory.Space;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Deque;
@@ -42,7 +52,7 @@ final class Engine {
   final Pins pins = new Pins();
   final Dictionary dictionary = new Dictionary();
   final Clock clock;
-  final Pauses pauses;
+  final ClockGaps pauses;
   final Prefetch prefetch;
   final Reclaimer reclaimer;
   final Renewal renewal;
@@ -130,7 +140,7 @@ final class Engine {
     allocator = new Allocator(slabs, allowance::capBytes);
     this.clock = clock;
     dictionary.mostTableBytes = settings.memoryCapBytes();
-    pauses = new Pauses(clock);
+    pauses = new ClockGaps(clock);
     viewClock = new ViewClock(clock);
     prefetch = new Prefetch(allocator, dictionary);
     if (path != null && slabs instanceof FileSlabs shared) {

@@ -1,10 +1,11 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.store.PreparedChunk.Entry;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 
 /**
@@ -17,6 +18,13 @@ final class EntryList extends AbstractList<Entry> {
 
   private long[] words = {};
   private int size;
+
+  /** Makes room for about so many at once, if it has none yet. */
+  void expect(int entries) {
+    if (words.length == 0) {
+      words = new long[WORDS * (entries + entries / 8)];
+    }
+  }
 
   @Override
   @SuppressWarnings("EnumOrdinal") // It is never stored.
@@ -56,8 +64,24 @@ final class EntryList extends AbstractList<Entry> {
     return (long) high << Integer.SIZE | low;
   }
 
+  private int low(int at) {
+    return (int) words[at];
+  }
+
   private int high(int at) {
     return (int) (words[at] >>> Integer.SIZE);
+  }
+
+  /** Gives a packer the small rows, with no object made for each, and returns which they are. */
+  BitSet addSmallTo(BucketPacker packer, byte[] rows) {
+    var small = new BitSet(size);
+    for (int entry = 0, at = 0; entry < size; entry++, at += WORDS) {
+      if (Entry.isSmall(KINDS[high(at)], low(at + 2), low(at))) {
+        packer.add(words[at + 1], rows, high(at + 2), low(at + 2));
+        small.set(entry);
+      }
+    }
+    return small;
   }
 
   @Override
@@ -69,10 +93,10 @@ final class EntryList extends AbstractList<Entry> {
         kind,
         words[at + 1],
         high(at + 2),
-        (int) words[at + 2],
+        low(at + 2),
         high(at + 3),
-        (int) words[at + 3],
-        new Totals(digest, kind == RowChunk.Kind.TOMBSTONE ? 0 : 1, (int) words[at]),
+        low(at + 3),
+        new Totals(digest, kind == RowChunk.Kind.TOMBSTONE ? 0 : 1, low(at)),
         words[at + 6]);
   }
 

@@ -1,7 +1,11 @@
 package io.tidemark.store;
 
-import static io.tidemark.store.Space.MEMORY;
+import static io.tidemark.store.memory.Space.MEMORY;
 
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.lang.foreign.MemorySegment;
 
 /** Moves and retires the blocks of {@link Buckets}. Belongs to the writer. */

@@ -1,6 +1,10 @@
 package io.tidemark.store;
 
 import io.tidemark.core.RowChunk;
+import io.tidemark.store.file.SharedPath;
+import io.tidemark.store.memory.MappedFile;
+import io.tidemark.store.memory.Space;
+import io.tidemark.store.memory.Tmpfs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -65,8 +69,8 @@ final class FileMove {
     if (!stage.digest().equals(from.digest())) {
       throw new DivergedException("the copy has another digest");
     }
-    Bookmark left = from.engine().shared().bookmark;
-    Bookmark bookmark = to.engine().shared().bookmark;
+    ResumePoint left = from.engine().shared().bookmark;
+    ResumePoint bookmark = to.engine().shared().bookmark;
     bookmark.beforeSwitching(left.chain(), left.note());
     stage.switchOver();
     byte[] margin = left.margin();

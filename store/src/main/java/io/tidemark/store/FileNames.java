@@ -1,17 +1,20 @@
 package io.tidemark.store;
 
-import static io.tidemark.core.Decoder.require;
-import static io.tidemark.store.Space.MEMORY;
+import static io.tidemark.core.codec.Decoder.require;
+import static io.tidemark.store.memory.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowUnpacker;
-import io.tidemark.core.TagList;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowUnpacker;
+import io.tidemark.core.row.TagList;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.MappedFile;
 import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 

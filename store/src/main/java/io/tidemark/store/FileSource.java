@@ -1,6 +1,12 @@
 package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.file.FileLabel;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.file.TimeNamespace;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.MappedFile;
+import io.tidemark.store.memory.Pins;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -86,7 +92,7 @@ final class FileSource implements ViewSource {
     long millis = logFreshMillis();
     return state == null || millis == 0
         ? Table.UNKNOWN
-        : Pauses.earliest(
+        : ClockGaps.earliest(
             millis * 1_000_000 + TimeNamespace.OFFSET_NANOS, state.times().wallLeadMillis(), clock);
   }
 
@@ -142,7 +148,7 @@ final class FileSource implements ViewSource {
 
   @Override
   public long surelyFreshAsOfNanos(ViewState state) {
-    return Pauses.earliest(
+    return ClockGaps.earliest(
         state.freshAsOfNanos(), ((FileState) state).times().wallLeadMillis(), clock);
   }
 

@@ -1,9 +1,13 @@
 package io.tidemark.store;
 
-import static io.tidemark.store.Space.MEMORY;
+import static io.tidemark.store.memory.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.tidemark.core.Digest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.file.TimeNamespace;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.memory.Slot;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory which of the file's directories lists its shards
  * @param groups a bit for each group of shards that is held
  */
-record FileState(
+public record FileState(
     long origin,
     long step,
     int directory,
@@ -27,7 +31,7 @@ record FileState(
     Place place)
     implements ViewState {
   private static final int WORDS = 16;
-  static final int BYTES = WORDS * Long.BYTES;
+  public static final int BYTES = WORDS * Long.BYTES;
 
   /** In the word for an index, says that the shard refuses reads. */
   static final long REFUSED = Slot.TOMBSTONE;
@@ -38,7 +42,7 @@ record FileState(
   /**
    * The writer's times, by this process's monotonic clock. The file has them by the machine's.
    *
-   * @param wallLeadMillis by how much the wall clock led that clock: see {@link Pauses}
+   * @param wallLeadMillis by how much the wall clock led that clock: see {@link ClockGaps}
    * @param logLeadMillis by how much the log's time did: see {@link ViewClock}
    * @param leastSeconds the earliest time that a view may have
    * @param adoptions how often the time has started again, with another history's
@@ -61,7 +65,7 @@ record FileState(
     }
   }
 
-  /** The writer's {@link Bookmark}. */
+  /** The writer's {@link ResumePoint}. */
   record Place(long chain, long noteOffset, long tickEpoch) {}
 
   /** Puts it in the ring, and then names it as the newest. */
@@ -85,16 +89,16 @@ record FileState(
       place.tickEpoch,
       0
     };
-    words[WORDS - 1] = Seal.ofWords(words, WORDS - 1);
+    words[WORDS - 1] = BlockChecksum.ofWords(words, WORDS - 1);
     MemorySegment.copy(words, 0, MEMORY, JAVA_LONG, origin + FileLayout.state(step), WORDS);
     FileLayout.store(origin + FileLayout.STEP, step);
   }
 
   /** A copy of a step's state, or null if it is damaged or a later one has taken its place. */
-  static @Nullable FileState read(long origin, long step) {
+  public static @Nullable FileState read(long origin, long step) {
     var words = new long[WORDS];
     MemorySegment.copy(MEMORY, JAVA_LONG, origin + FileLayout.state(step), words, 0, WORDS);
-    if (words[0] != step || words[WORDS - 1] != Seal.ofWords(words, WORDS - 1)) {
+    if (words[0] != step || words[WORDS - 1] != BlockChecksum.ofWords(words, WORDS - 1)) {
       return null;
     }
     return new FileState(

@@ -1,15 +1,16 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Compression;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.NameTable;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowUnpacker;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowUnpacker;
+import io.tidemark.store.layout.Buckets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,8 +20,8 @@ import java.util.List;
  * hashes only keys, and renames nothing. docs/internals/images.md has the layout, which is a stored
  * format.
  *
- * <p>Its methods throw {@link io.tidemark.core.MalformedException} if the layout is broken. They do
- * not look into rows, whose checksums come along and are tested by whoever reads them.
+ * <p>Its methods throw {@link io.tidemark.core.codec.MalformedException} if the layout is broken.
+ * They do not look into rows, whose checksums come along and are tested by whoever reads them.
  */
 public final class ImageChunk implements Prepared {
   static final int FORMAT = 3;

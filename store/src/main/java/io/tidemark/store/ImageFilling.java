@@ -1,8 +1,8 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.row.RowLayout;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 

@@ -1,11 +1,11 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Compression;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.NameTable;
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.version.Manifest;
 import java.util.BitSet;
 
 /**
@@ -43,7 +43,7 @@ public final class ImageNames {
     return out.toBytes();
   }
 
-  /** Throws {@link io.tidemark.core.MalformedException} unless the chunk is such a list. */
+  /** Throws {@link io.tidemark.core.codec.MalformedException} unless the chunk is such a list. */
   public static ImageNames open(byte[] chunk) {
     byte[] list =
         Decoder.whole(

@@ -1,10 +1,10 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowPacker;
 import io.tidemark.core.TagCursor;
-import io.tidemark.core.TagList;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowPacker;
+import io.tidemark.core.row.TagList;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,19 +1,21 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.HeldRow;
 import io.tidemark.core.Limits;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowHasher;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowUnpacker;
-import io.tidemark.core.TagList;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.HeldRow;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowHasher;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowUnpacker;
+import io.tidemark.core.row.TagList;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads images out of memory as canonical rows. Belongs to one thread. Methods throw {@link
- * io.tidemark.core.MalformedException} on damage, or on memory that was reused.
+ * io.tidemark.core.codec.MalformedException} on damage, or on memory that was reused.
  */
 final class ImageReader {
   private final Names dictionary;

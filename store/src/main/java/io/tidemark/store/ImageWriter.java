@@ -1,12 +1,12 @@
 package io.tidemark.store;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Compression;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.UnpackedChunk;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,15 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.HeldChunk;
-import io.tidemark.core.HeldRow;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.HeldChunk;
+import io.tidemark.core.row.HeldRow;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,5 +1,7 @@
 package io.tidemark.store;
 
+import io.tidemark.store.memory.Pins;
+import io.tidemark.store.memory.Space;
 import org.jspecify.annotations.Nullable;
 
 /** The states that a table of this process, or its stage, publishes. */

@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.store.memory.Pins;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,13 +1,17 @@
 package io.tidemark.store;
 
-import static io.tidemark.store.Space.MEMORY;
+import static io.tidemark.store.memory.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowLayout;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.MappedFile;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Keeps a shared file's {@link FileNames} level with the dictionary. Belongs to the writer. */

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.store.layout.BlockChecksum;
 import java.util.Arrays;
 
 /**
@@ -18,7 +19,7 @@ record NextImage(
     long sum) {
   NextImage(
       long previous, boolean exists, byte[] row, int length, Totals difference, int anomalies) {
-    this(previous, exists, row, length, difference, anomalies, Seal.sumOf(row, 0, length));
+    this(previous, exists, row, length, difference, anomalies, BlockChecksum.sumOf(row, 0, length));
   }
 
   /** The same with bytes of its own. */

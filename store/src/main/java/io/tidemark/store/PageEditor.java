@@ -1,16 +1,18 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.RowDraft;
-import io.tidemark.core.RowEditor.Outcome;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagCursor;
-import io.tidemark.core.TagList;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.RowDraft;
+import io.tidemark.core.row.RowEditor.Outcome;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.TagList;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;

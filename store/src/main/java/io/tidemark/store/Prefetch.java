@@ -1,8 +1,13 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.NamesAhead;
 import io.tidemark.core.Shards;
+import io.tidemark.core.row.NamesAhead;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.List;
 
 /**
@@ -51,13 +56,13 @@ final class Prefetch {
   }
 
   /** What linking reads. A large step has pushed it out of the cache since it was drafted. */
-  void links(List<Draft> drafts) {
+  void links(List<ImageDraft> drafts) {
     long read = 0;
-    for (Draft draft : drafts) {
+    for (ImageDraft draft : drafts) {
       read += draft.shard().index() + Block.near(Slot.block(draft.previous()), Long.BYTES);
       read += Block.near(Slot.block(draft.slot()), 2 * Long.BYTES) + draft.difference().rows();
     }
-    for (Draft draft : drafts) {
+    for (ImageDraft draft : drafts) {
       read += Block.near(Index.homeAddress(draft.shard().index(), Slot.hash(draft.slot())), 0);
       read += allocator.readAhead(Slot.block(draft.previous()));
     }

@@ -1,15 +1,19 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
-import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowHasher;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.PackedChunk;
+import io.tidemark.core.row.RowHasher;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Longs;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +34,13 @@ public final class PreparedChunk implements Prepared {
       Totals totals,
       long sum) {
     boolean small() {
+      return isSmall(kind, rowLength, totals.rowBytes());
+    }
+
+    static boolean isSmall(RowChunk.Kind kind, int rowLength, long rowBytes) {
       return kind == RowChunk.Kind.ROW
           && rowLength <= Buckets.MAX_ROW_BYTES
-          && totals.rowBytes() <= RowLayout.MAX_BYTES;
+          && rowBytes <= RowLayout.MAX_BYTES;
     }
 
     boolean isPaged(byte[] rows) {
@@ -135,10 +143,13 @@ public final class PreparedChunk implements Prepared {
     }
     Part part = part(shard);
     int length = rows.length() - start;
-    long sum = Seal.sumOf(rows.array(), start, length);
+    long sum = BlockChecksum.sumOf(rows.array(), start, length);
+    if (shard > firstShard) {
+      part.entries.expect(part(shard - 1).entries.size());
+    }
     part.entries.add(
         new Entry(at.kind(), keyHash, start, length, key, at.keyLength(), totals, sum));
-    part.smallRows += part.entries.getLast().small() ? 1 : 0;
+    part.smallRows += Entry.isSmall(at.kind(), length, totals.rowBytes()) ? 1 : 0;
     part.totals = part.totals.plus(totals);
   }
 

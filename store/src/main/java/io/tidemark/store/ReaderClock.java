@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.file.FileLayout;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 

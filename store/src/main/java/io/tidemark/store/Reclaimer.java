@@ -2,6 +2,11 @@ package io.tidemark.store;
 
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.file.Floor;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Longs;
+import io.tidemark.store.memory.Pins;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

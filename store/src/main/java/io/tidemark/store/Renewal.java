@@ -1,6 +1,12 @@
 package io.tidemark.store;
 
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.time.Duration;
 import java.util.BitSet;
 

@@ -1,7 +1,12 @@
 package io.tidemark.store;
 
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Longs;
+import io.tidemark.store.memory.Slot;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -2,15 +2,16 @@ package io.tidemark.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowEditor;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
-import io.tidemark.core.Utf8;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.Utf8;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowEditor;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.memory.Block;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ public final class Row {
     return present(find(name));
   }
 
-  private boolean present(@Nullable TagValue value) {
+  private boolean present(@Nullable FoundValue value) {
     validView();
     return value != null;
   }
@@ -93,7 +94,7 @@ public final class Row {
     return copy(find(name), into);
   }
 
-  private int copy(@Nullable TagValue value, byte[] into) {
+  private int copy(@Nullable FoundValue value, byte[] into) {
     int size = value == null ? ABSENT : value.measure();
     if (value != null && size <= into.length) {
       value.copyTo(into);
@@ -104,7 +105,7 @@ public final class Row {
 
   /** A copy of a tag's value, or null. */
   public byte @Nullable [] tag(byte[] name) {
-    TagValue value = find(name);
+    FoundValue value = find(name);
     validView();
     if (value == null) {
       return null;
@@ -125,7 +126,7 @@ public final class Row {
    * would not take its value for a number.
    */
   public long number(TagName name, long otherwise) {
-    TagValue value = parsed(name);
+    FoundValue value = parsed(name);
     return value != null && value.scale == 0 ? value.digits : otherwise;
   }
 
@@ -136,10 +137,10 @@ public final class Row {
    * units in the last place from that.
    */
   public double decimal(TagName name, double otherwise) {
-    TagValue value = parsed(name);
-    return value == null || value.scale == TagValue.TEXT
+    FoundValue value = parsed(name);
+    return value == null || value.scale == FoundValue.TEXT
         ? otherwise
-        : TagValue.toDouble(value.digits, value.scale);
+        : FoundValue.toDouble(value.digits, value.scale);
   }
 
   /**
@@ -147,7 +148,7 @@ public final class Row {
    * if the row lacks the tag, or its length is no multiple of four bytes.
    */
   public int floats(TagName name, float[] into) {
-    TagValue value = find(name);
+    FoundValue value = find(name);
     int size = value == null ? ABSENT : value.measure();
     int count = size % Float.BYTES == 0 ? size / Float.BYTES : ABSENT;
     if (value != null && count > 0 && count <= into.length) {
@@ -172,13 +173,13 @@ public final class Row {
     return Utf8.isText(name) ? deadline(name.getBytes(UTF_8)) : ABSENT;
   }
 
-  private long deadlineOf(@Nullable TagValue value) {
+  private long deadlineOf(@Nullable FoundValue value) {
     validView();
     return value == null ? ABSENT : value.deadline;
   }
 
-  private @Nullable TagValue parsed(TagName name) {
-    TagValue value = find(name);
+  private @Nullable FoundValue parsed(TagName name) {
+    FoundValue value = find(name);
     if (value != null) {
       value.parse();
     }
@@ -299,7 +300,7 @@ public final class Row {
     return tags;
   }
 
-  private @Nullable TagValue find(TagName name) {
+  private @Nullable FoundValue find(TagName name) {
     TableView owner = validView();
     try {
       return find(owner, name.id(owner.dictionary()), name.bytes);
@@ -308,7 +309,7 @@ public final class Row {
     }
   }
 
-  private @Nullable TagValue find(byte[] name) {
+  private @Nullable FoundValue find(byte[] name) {
     TableView owner = validView();
     int hash = NameTable.hash(name, 0, name.length);
     try {
@@ -319,7 +320,7 @@ public final class Row {
   }
 
   /** Callers validate once they have read the value. */
-  private @Nullable TagValue find(TableView owner, int id, byte[] name) {
+  private @Nullable FoundValue find(TableView owner, int id, byte[] name) {
     TagFinder finder = owner.finder();
     return finder.find(body + tagsOffset, body + length, id, name)
             && (finder.value.deadline == Deadlines.NEVER || finder.value.deadline > owner.time())

@@ -1,9 +1,9 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Shards;
+import io.tidemark.core.row.Deadlines;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

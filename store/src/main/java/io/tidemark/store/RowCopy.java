@@ -1,13 +1,17 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowUnpacker;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowUnpacker;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.Arrays;
 
 /**
@@ -42,7 +46,7 @@ public final class RowCopy {
       for (int number = 0; number < parts.length; number++) {
         long page = Pages.page(list, number);
         parts[number] = copy(Pages.tags(page), Block.end(page));
-        Decoder.require(Seal.holds(page, Slot.ROW), "a page rotted while it was copied");
+        Decoder.require(BlockChecksum.holds(page, Slot.ROW), "a page rotted while it was copied");
       }
     } else {
       parts = new byte[][] {copy(tags, end)};

@@ -1,13 +1,18 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.RowEditor;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowSplicer;
 import io.tidemark.core.Shards;
-import io.tidemark.core.TagList;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.RowEditor;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowSplicer;
+import io.tidemark.core.row.TagList;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +51,7 @@ final class RowWriter {
    *
    * @param sharer a twin that holds the same image, and is to get the same new one
    */
-  Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer) {
+  ImageDraft draft(RowChanges row, Shard shard, @Nullable Shard sharer) {
     onTime.accept(row.changes.getLast().time());
     try {
       NextImage seen = row.workedOut();
@@ -67,13 +72,13 @@ final class RowWriter {
       if (inPart && Pages.paged(image) && pages.draft(row, image)) {
         boolean inherits = sharer != null || !ShardWriter.sharedWithTwin(shard, previous);
         long slot = pages.write(row, previous, inherits);
-        return new Draft(
+        return new ImageDraft(
             shard, sharer, previous, slot, inherits, pages.difference(), pages.anomalies());
       }
       return draft(row, shard, sharer, next(row, previous, inPart));
     } catch (DivergedException | MalformedException e) {
       markDamaged(shard, sharer);
-      return new Draft(shard, sharer, 0, 0, false, Totals.NONE, 0);
+      return new ImageDraft(shard, sharer, 0, 0, false, Totals.NONE, 0);
     }
   }
 
@@ -83,9 +88,9 @@ final class RowWriter {
         && shards.inUse(Slot.block(slot));
   }
 
-  private Draft draft(RowChanges row, Shard shard, @Nullable Shard sharer, NextImage next) {
+  private ImageDraft draft(RowChanges row, Shard shard, @Nullable Shard sharer, NextImage next) {
     long slot = next.length() == 0 ? 0 : write(row.keyHash, next);
-    return new Draft(
+    return new ImageDraft(
         shard, sharer, next.previous(), slot, false, next.difference(), next.anomalies());
   }
 
@@ -182,7 +187,7 @@ final class RowWriter {
   }
 
   /** Puts a draft in its indexes, and returns the difference that it makes. */
-  Totals link(Draft draft) {
+  Totals link(ImageDraft draft) {
     if (draft.slot() == 0) {
       return Totals.NONE;
     }
@@ -198,7 +203,7 @@ final class RowWriter {
     }
   }
 
-  private void link(Draft draft, Shard shard) {
+  private void link(ImageDraft draft, Shard shard) {
     shards.link(shard, draft.previous(), draft.slot(), draft.inherits());
     shard.count(draft.difference());
   }
@@ -248,7 +253,7 @@ final class RowWriter {
 
   /** Packs a served image anew, if more of its names have ids by now. Returns its row's size. */
   int repack(Shard shard, long image) {
-    if (!Seal.holds(image, Slot.ROW)) {
+    if (!BlockChecksum.holds(image, Slot.ROW)) {
       return Block.length(image);
     }
     try {

@@ -1,10 +1,10 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.HeldChunk;
-import io.tidemark.core.HeldRow;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.HeldChunk;
+import io.tidemark.core.row.HeldRow;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;

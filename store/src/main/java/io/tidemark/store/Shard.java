@@ -1,7 +1,9 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Digest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 

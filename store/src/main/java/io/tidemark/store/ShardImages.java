@@ -1,13 +1,19 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowHasher;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowHasher;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Longs;
+import io.tidemark.store.memory.Slot;
 import java.util.BitSet;
 
 /**
@@ -88,7 +94,7 @@ final class ShardImages {
   }
 
   private void addIndexed() {
-    long seal = Seal.sumOf(row.array(), 0, row.length());
+    long seal = BlockChecksum.sumOf(row.array(), 0, row.length());
     indexed.i64(Long.reverseBytes(seal)).bytes(row.array(), 0, row.length());
   }
 

@@ -1,11 +1,15 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowLayout;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.RowLayout;
 import io.tidemark.store.PreparedChunk.Entry;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -83,14 +87,7 @@ final class ShardPlan {
 
   private void packSmallRows(PreparedChunk.Part part, byte[] rows) {
     var packer = new BucketPacker(part.smallRows);
-    var small = new BitSet();
-    for (int i = 0; i < part.entries.size(); i++) {
-      Entry entry = part.entries.get(i);
-      if (entry.small()) {
-        packer.add(entry.keyHash(), rows, entry.rowOffset(), entry.rowLength());
-        small.set(i);
-      }
-    }
+    BitSet small = part.entries.addSmallTo(packer, rows);
     if (packer.sort()) {
       buckets = new Encoder();
       packer.writeTo(buckets, served.number);

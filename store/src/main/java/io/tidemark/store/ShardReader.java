@@ -1,11 +1,13 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.HeldRow;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.HeldRow;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Slot;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;

@@ -1,7 +1,13 @@
 package io.tidemark.store;
 
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.function.LongConsumer;
 
 /**
@@ -57,7 +63,7 @@ record ShardRows(int shard, long index, long buckets, long step) {
         continue;
       }
       long block = Block.image(slot, shard);
-      if (!Seal.holdsFor(slot) || Index.positionOf(index, slot, block) != i) {
+      if (!BlockChecksum.holdsFor(slot) || Index.positionOf(index, slot, block) != i) {
         throw Block.damaged(shard);
       }
       long held = then(slot);

@@ -1,14 +1,22 @@
 package io.tidemark.store;
 
-import static io.tidemark.store.Space.MEMORY;
+import static io.tidemark.store.memory.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Longs;
+import io.tidemark.store.memory.Slot;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -70,10 +78,10 @@ final class ShardWriter {
    */
   long newImage(long keyHash, long previous, boolean exists, byte[] row, int offset, int length) {
     return newImage(
-        keyHash, previous, exists, row, offset, length, Seal.sumOf(row, offset, length));
+        keyHash, previous, exists, row, offset, length, BlockChecksum.sumOf(row, offset, length));
   }
 
-  /** The same, given the row's {@link Seal#sumOf}. */
+  /** The same, given the row's {@link BlockChecksum#sumOf}. */
   long newImage(
       long keyHash, long previous, boolean exists, byte[] row, int offset, int length, long sum) {
     int tags = RowLayout.tagsOffset(row, offset, length);
@@ -88,7 +96,7 @@ final class ShardWriter {
     long block = newBlock(Shards.of(keyHash), hashed | Slot.indexed(previous), length);
     Block.write(Block.body(block), row, offset, length);
     long kind = exists ? Slot.ROW : Slot.TOMBSTONE;
-    Seal.write(block, kind, sum);
+    BlockChecksum.write(block, kind, sum);
     renewal.onWritten(block);
     return Slot.withAddress(hashed | kind, block);
   }
@@ -100,7 +108,7 @@ final class ShardWriter {
       long page = newBlock(Shards.of(keyHash), Block.PAGE, Long.BYTES + bytes.length);
       MEMORY.set(JAVA_LONG, Block.body(page), keyHash);
       Block.write(Pages.firstName(page), bytes, 0, bytes.length);
-      Seal.write(page, Slot.ROW);
+      BlockChecksum.write(page, Slot.ROW);
       renewal.onWritten(page);
       Pages.addEntry(entries, page);
     }
@@ -126,7 +134,7 @@ final class ShardWriter {
     Pages.write(body + list, size);
     Block.write(Pages.entry(body + list, 0), entries.array(), 0, entries.length());
     Pages.shift(body + list, Block.end(block), -(body + list));
-    Seal.write(block, Slot.PAGED);
+    BlockChecksum.write(block, Slot.PAGED);
     return Slot.withAddress(hashed | Slot.PAGED, block);
   }
 
@@ -317,7 +325,7 @@ final class ShardWriter {
    * Writes the indexes that these drafts need, within {@link Drafting#allOrNone}, so that linking
    * them takes no more memory. Each is for {@link #replaceIndex}, before any draft is linked.
    */
-  void draftIndexes(List<Draft> drafts, Map<Shard, Long> indexes) {
+  void draftIndexes(List<ImageDraft> drafts, Map<Shard, Long> indexes) {
     draftIndexes(drafts, indexes, false);
   }
 
@@ -325,10 +333,10 @@ final class ShardWriter {
    * With {@code endsScans}, a scan ends if all fits but the copy of an index that it holds. The
    * step is then worth another try.
    */
-  void draftIndexes(List<Draft> drafts, Map<Shard, Long> indexes, boolean endsScans) {
+  void draftIndexes(List<ImageDraft> drafts, Map<Shard, Long> indexes, boolean endsScans) {
     var frozen = new LinkedHashSet<Shard>();
     try {
-      for (Draft draft : drafts) {
+      for (ImageDraft draft : drafts) {
         if (draft.slot() != 0 && Slot.indexed(draft.previous()) == 0) {
           draft.shard().draftedKeys++;
           if (draft.sharer() != null) {
@@ -336,7 +344,7 @@ final class ShardWriter {
           }
         }
       }
-      for (Draft draft : drafts) {
+      for (ImageDraft draft : drafts) {
         if (draft.slot() != 0) {
           draftIndex(draft.shard(), indexes, frozen);
           if (draft.sharer() != null) {
@@ -345,7 +353,7 @@ final class ShardWriter {
         }
       }
     } finally {
-      for (Draft draft : drafts) {
+      for (ImageDraft draft : drafts) {
         draft.shard().draftedKeys = 0;
         if (draft.sharer() != null) {
           draft.sharer().draftedKeys = 0;
@@ -443,7 +451,7 @@ final class ShardWriter {
     long copy = drafting.allocate(Block.HEADER_BYTES + body.length());
     Block.writeHeader(copy, Block.born(image), Block.previous(image), shard.number, body.length());
     Block.write(Block.body(copy), body.array(), 0, body.length());
-    Seal.write(copy, Slot.ROW);
+    BlockChecksum.write(copy, Slot.ROW);
     moveWithTwin(shard, image, copy);
   }
 

@@ -1,8 +1,14 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.file.LeftState;
+import io.tidemark.store.file.SharedPath;
+import io.tidemark.store.memory.FileSlabs;
+import io.tidemark.store.memory.MappedFile;
+import io.tidemark.store.memory.Space;
+import io.tidemark.store.memory.Tmpfs;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;

@@ -1,8 +1,19 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Digest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.file.FileLabel;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.file.Floor;
+import io.tidemark.store.file.LeftState;
+import io.tidemark.store.file.SharedPath;
+import io.tidemark.store.file.TimeNamespace;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.FileSlabs;
+import io.tidemark.store.memory.MappedFile;
+import io.tidemark.store.memory.Slot;
+import io.tidemark.store.memory.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -18,7 +29,7 @@ final class Sharing {
   final Floor floor;
   final NamesMirror names;
   final StoredTotals totals;
-  final Bookmark bookmark;
+  final ResumePoint bookmark;
 
   private final Engine engine;
   private final FileSlabs slabs;
@@ -47,7 +58,7 @@ final class Sharing {
     label = storedLabel();
     names = new NamesMirror(file, engine.dictionary, engine.allocator, engine.reclaimer);
     totals = new StoredTotals(file);
-    bookmark = new Bookmark(engine);
+    bookmark = new ResumePoint(engine);
   }
 
   private byte[] storedLabel() {
@@ -68,7 +79,7 @@ final class Sharing {
     adoptions = times.adoptions();
     engine.viewClock.set(times.logLeadMillis(), 0);
     engine.viewClock.atLeast(times.leastSeconds());
-    return Pauses.earliest(times.freshAsOfNanos(), times.wallLeadMillis(), clock);
+    return ClockGaps.earliest(times.freshAsOfNanos(), times.wallLeadMillis(), clock);
   }
 
   /** Takes the place of a file that could not be taken over, and that readers still have. */
@@ -107,7 +118,7 @@ final class Sharing {
   }
 
   FileState.Times times(long freshAsOfNanos) {
-    long wallLeadMillis = Pauses.skewMillis(clock);
+    long wallLeadMillis = ClockGaps.skewMillis(clock);
     return new FileState.Times(
         engine.pauses.earliest(freshAsOfNanos),
         wallLeadMillis,

@@ -5,9 +5,10 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.store.memory.Longs;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;

@@ -4,12 +4,12 @@ import static io.tidemark.store.Table.require;
 
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -55,7 +55,7 @@ public final class Stage {
   private boolean overlaid;
   private boolean awaitsDeltas;
   private boolean kept;
-  private @Nullable KeyFilter overlaidKeys;
+  private @Nullable StagedKeys overlaidKeys;
   private Digest formerExcess = Digest.ZERO;
   private @Nullable Filling filling;
   private @Nullable Editing editing;
@@ -219,7 +219,7 @@ public final class Stage {
 
   private void noteKeys(PreparedChunk delta) {
     if (overlaidKeys == null) {
-      overlaidKeys = new KeyFilter(table.rows());
+      overlaidKeys = new StagedKeys(table.rows());
     }
     overlaidKeys.add(delta);
   }
@@ -330,7 +330,7 @@ public final class Stage {
   /** By its hash, whether a key may be staged. Until it is sealed, any that is held may be. */
   private LongPredicate concerns() {
     Groups held = table.groups();
-    KeyFilter keys = overlaidKeys;
+    StagedKeys keys = overlaidKeys;
     boolean all = phase != Phase.SEALED;
     return hash ->
         held.hasShard(Shards.of(hash))
@@ -409,7 +409,7 @@ public final class Stage {
   private void replayRows(List<RowChanges> changed, long through) {
     var rows = new ArrayList<>(changed);
     rows.removeIf(row -> !staged(row));
-    var drafts = new ArrayList<Draft>(rows.size());
+    var drafts = new ArrayList<ImageDraft>(rows.size());
     var indexes = new LinkedHashMap<Shard, Long>();
     engine.drafting.allOrNone(
         engine::requireRoomToReplay,
@@ -503,15 +503,15 @@ public final class Stage {
     }
   }
 
-  private Draft draftAlone(RowChanges row) {
-    Draft draft = engine.rows.draft(row, shards[row.shard()], null);
+  private ImageDraft draftAlone(RowChanges row) {
+    ImageDraft draft = engine.rows.draft(row, shards[row.shard()], null);
     edits.onDrafted(row, draft);
     return draft;
   }
 
   /** Takes drafts that are the stage's alone. */
-  void link(List<Draft> drafts) {
-    for (Draft draft : drafts) {
+  void link(List<ImageDraft> drafts) {
+    for (ImageDraft draft : drafts) {
       count(draft.shard().number, engine.rows.link(draft));
       if (draft.anomalies() > 0) {
         anomalies.addAndGet(draft.anomalies());
@@ -702,7 +702,7 @@ public final class Stage {
    * Drafts the stage's part of changes that the table is about to apply. Returns the staged shard
    * instead if it is to share the table's new image.
    */
-  @Nullable Shard draftOrShare(RowChanges row, List<Draft> own) {
+  @Nullable Shard draftOrShare(RowChanges row, List<ImageDraft> own) {
     int number = row.shard();
     boolean level = followsTable();
     if (!forked(number) || (replaced.get(number) && !level)) {

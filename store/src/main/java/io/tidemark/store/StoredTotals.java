@@ -1,11 +1,15 @@
 package io.tidemark.store;
 
-import static io.tidemark.store.Space.MEMORY;
+import static io.tidemark.store.memory.Space.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.MappedFile;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
@@ -49,7 +53,7 @@ final class StoredTotals {
       long[] words = {
         step, shard.digest().high(), shard.digest().low(), shard.rows, shard.rowBytes, 0
       };
-      words[WORDS - 1] = Seal.ofWords(words, WORDS - 1);
+      words[WORDS - 1] = BlockChecksum.ofWords(words, WORDS - 1);
       second.flip(number);
       long at = copy(number, second.get(number));
       for (int word = 0; word < WORDS; word++) {
@@ -63,7 +67,7 @@ final class StoredTotals {
   /**
    * A shard's totals at the last step that was published.
    *
-   * @throws io.tidemark.core.MalformedException if they are damaged
+   * @throws io.tidemark.core.codec.MalformedException if they are damaged
    */
   Totals inherit(int shard, long step) {
     published = step;
@@ -74,7 +78,8 @@ final class StoredTotals {
     var words = new long[WORDS];
     MemorySegment.copy(MEMORY, JAVA_LONG, copy(shard, second.get(shard)), words, 0, WORDS);
     Decoder.require(
-        words[WORDS - 1] == Seal.ofWords(words, WORDS - 1), "a shard's totals are damaged");
+        words[WORDS - 1] == BlockChecksum.ofWords(words, WORDS - 1),
+        "a shard's totals are damaged");
     return new Totals(new Digest(words[1], words[2]), words[3], words[4]);
   }
 

@@ -1,9 +1,11 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;

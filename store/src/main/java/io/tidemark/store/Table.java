@@ -1,17 +1,20 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Footprint;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.MemoryUse;
-import io.tidemark.core.PackedChunk;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.row.PackedChunk;
+import io.tidemark.core.version.Footprint;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Pins;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -381,8 +384,8 @@ public final class Table implements AutoCloseable {
 
   private void apply(List<RowChanges> rows, long through, boolean endsScans) {
     Stage level = stage != null && stage.followsTable() ? stage : null;
-    var drafts = new ArrayList<Draft>(rows.size());
-    var stageDrafts = new ArrayList<Draft>();
+    var drafts = new ArrayList<ImageDraft>(rows.size());
+    var stageDrafts = new ArrayList<ImageDraft>();
     var indexes = new LinkedHashMap<Shard, Long>();
     torn = true;
     engine.dictionary.allowFor(engine.allocator.usedBytes());
@@ -411,7 +414,7 @@ public final class Table implements AutoCloseable {
       if (i % Lookahead.SHARE == 0 && drafts.size() >= StepHelpers.LEAST_ROWS) {
         engine.prefetch.links(Lookahead.shareAt(i, drafts));
       }
-      Draft draft = drafts.get(i);
+      ImageDraft draft = drafts.get(i);
       midway.run();
       Totals difference = engine.rows.link(draft);
       anomalies += draft.anomalies();
@@ -528,7 +531,7 @@ public final class Table implements AutoCloseable {
   }
 
   /** Null unless the table is {@linkplain SharedTables shared}. */
-  public @Nullable Bookmark bookmark() {
+  public @Nullable ResumePoint bookmark() {
     return engine.sharing == null ? null : engine.sharing.bookmark;
   }
 
@@ -932,7 +935,7 @@ public final class Table implements AutoCloseable {
     engine.reclaimer.endStep();
   }
 
-  static void require(boolean condition, String problem) {
+  public static void require(boolean condition, String problem) {
     if (!condition) {
       throw new IllegalStateException(problem);
     }

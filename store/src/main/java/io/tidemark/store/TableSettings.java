@@ -1,6 +1,9 @@
 package io.tidemark.store;
 
 import io.tidemark.core.HeapShare;
+import io.tidemark.store.memory.SharedCap;
+import io.tidemark.store.memory.Space;
+import io.tidemark.store.memory.Tmpfs;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +60,7 @@ public record TableSettings(
   }
 
   /** The cap as of now. */
-  long capBytes() {
+  public long capBytes() {
     return share == null ? memoryCapBytes : Math.min(memoryCapBytes, share.capBytes());
   }
 

@@ -1,12 +1,18 @@
 package io.tidemark.store;
 
-import static io.tidemark.core.Decoder.require;
+import static io.tidemark.core.codec.Decoder.require;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.store.layout.BlockChecksum;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Pins;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,7 +57,7 @@ public final class TableView implements AutoCloseable {
 
   private int foundShard;
 
-  private @Nullable ReadAhead ahead;
+  private @Nullable LookupPrefetch ahead;
   private @Nullable TagFinder finder;
   private @Nullable WholeTags spareTags;
 
@@ -213,15 +219,15 @@ public final class TableView implements AutoCloseable {
    */
   public int getAll(byte[][] keys, int count, Row[] into) {
     if (ahead == null) {
-      ahead = new ReadAhead();
+      ahead = new LookupPrefetch();
     }
     ViewState pinned = state();
     for (int i = 0; i < count; i++) {
       into[i].clear();
     }
     int found = 0;
-    for (int first = 0; first < count; first += ReadAhead.KEYS) {
-      int size = Math.min(count - first, ReadAhead.KEYS);
+    for (int first = 0; first < count; first += LookupPrefetch.KEYS) {
+      int size = Math.min(count - first, LookupPrefetch.KEYS);
       long[] hashes = ahead.read(pinned, keys, first, size);
       for (int i = 0; i < size; i++) {
         byte[] key = keys[first + i];
@@ -277,7 +283,9 @@ public final class TableView implements AutoCloseable {
           for (int position = 0; position < Index.capacity(index); position++) {
             long slot = Index.get(index, position);
             if (slot != 0) {
-              require(Block.soundImage(slot, shard) && Seal.holdsFor(slot), "an image is damaged");
+              require(
+                  Block.soundImage(slot, shard) && BlockChecksum.holdsFor(slot),
+                  "an image is damaged");
               list.accept(slot);
             }
           }

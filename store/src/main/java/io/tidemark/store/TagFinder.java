@@ -1,16 +1,18 @@
 package io.tidemark.store;
 
-import static io.tidemark.core.Decoder.require;
-import static io.tidemark.core.RowLayout.mask;
-import static io.tidemark.core.RowLayout.ofColumn;
-import static io.tidemark.core.RowLayout.prefixBytes;
+import static io.tidemark.core.codec.Decoder.require;
+import static io.tidemark.core.row.RowLayout.mask;
+import static io.tidemark.core.row.RowLayout.ofColumn;
+import static io.tidemark.core.row.RowLayout.prefixBytes;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.Numerals;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.TimedNumbers;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.Numerals;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.TimedNumbers;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
 import java.util.BitSet;
 
 /**
@@ -18,7 +20,7 @@ import java.util.BitSet;
  *
  * <p>Whatever the bytes, it ends, and throws nothing but {@link MalformedException}.
  */
-final class TagFinder {
+public final class TagFinder {
 
   /**
    * By the bits of a column: the lowest bit of each in a word of them, and how many to put there.
@@ -28,7 +30,7 @@ final class TagFinder {
   private static final int[] SIFTED_TAGS = {60, 60, 28, 20};
 
   /** The value that the last search found. */
-  final TagValue value = new TagValue();
+  final FoundValue value = new FoundValue();
 
   private long start;
   private long header;
@@ -154,7 +156,7 @@ final class TagFinder {
   }
 
   /** Whether any of an image's or a page's tags may have a deadline. */
-  static boolean timed(long tags, long end) {
+  public static boolean timed(long tags, long end) {
     if (tags >= end) {
       return false;
     }

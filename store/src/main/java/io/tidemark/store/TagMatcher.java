@@ -1,8 +1,9 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
-import io.tidemark.core.NameTable;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.store.memory.Block;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -110,7 +111,7 @@ public final class TagMatcher {
 
   /** As {@link Row#decimal}, for the name at this index. */
   public double decimal(int index, double otherwise) {
-    return scales[index] >= 0 ? TagValue.toDouble(digits[index], scales[index]) : otherwise;
+    return scales[index] >= 0 ? FoundValue.toDouble(digits[index], scales[index]) : otherwise;
   }
 
   /** As {@link Row#deadline}, for the name at this index. */
@@ -205,7 +206,7 @@ public final class TagMatcher {
     return ((length << 16 | lastButOne << 8 | last) * 0x9E3779B1) >>> 20;
   }
 
-  void add(int index, TagValue value) {
+  void add(int index, FoundValue value) {
     if (scales[index] == MISSING) {
       value.parse();
       found[count++] = index;

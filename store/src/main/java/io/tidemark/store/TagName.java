@@ -3,8 +3,8 @@ package io.tidemark.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Limits;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.Utf8;
+import io.tidemark.core.codec.Utf8;
+import io.tidemark.core.row.NameTable;
 
 /**
  * A tag's name, to be made once and kept. It remembers the id under which rows hold it, and is good

@@ -1,9 +1,16 @@
 package io.tidemark.store;
 
-import static io.tidemark.core.Decoder.require;
+import static io.tidemark.core.codec.Decoder.require;
 
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.layout.Pages;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.FileSlabs;
+import io.tidemark.store.memory.Slot;
 import java.util.Arrays;
 
 /**

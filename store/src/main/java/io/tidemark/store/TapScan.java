@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Digest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.store.memory.Block;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,9 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

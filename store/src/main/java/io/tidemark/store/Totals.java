@@ -1,7 +1,7 @@
 package io.tidemark.store;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
 
 /** What some rows amount to, or the difference that a change makes to that. */
 record Totals(Digest digest, long rows, long rowBytes) {

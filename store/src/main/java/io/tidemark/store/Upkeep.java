@@ -1,6 +1,10 @@
 package io.tidemark.store;
 
 import io.tidemark.core.Shards;
+import io.tidemark.store.layout.Buckets;
+import io.tidemark.store.memory.Allocator;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slab;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;

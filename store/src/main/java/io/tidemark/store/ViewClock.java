@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.core.io.Clock;
+import io.tidemark.store.layout.BlockChecksum;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The time by which views hide expired tags. Once set, it never falls. Any thread may read it. */
@@ -54,7 +55,7 @@ final class ViewClock {
       return Math.max(
           atLeast(0), guessedSeconds.accumulateAndGet(clock.wallMillis() / 1000, Math::max));
     }
-    long moment = clock.tick() ^ (lead * Seal.MULTIPLIER);
+    long moment = clock.tick() ^ (lead * BlockChecksum.MULTIPLIER);
     return moment == settled ? highestSeconds.get() : readClock(lead, moment);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import io.tidemark.store.memory.Pins;
 import org.jspecify.annotations.Nullable;
 
 /** Where views get their states: a table of this process, or a file that another one writes. */

@@ -3,6 +3,11 @@ package io.tidemark.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.simkit.Seed;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.MappedFile;
+import io.tidemark.store.memory.Slot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.NameTable;
 import io.tidemark.simkit.Seed;
+import io.tidemark.store.layout.Index;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

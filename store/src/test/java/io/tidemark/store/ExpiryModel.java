@@ -4,8 +4,8 @@ import static io.tidemark.store.Model.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Tags;
+import io.tidemark.core.row.Deadlines;
 import java.util.Map;
 import java.util.TreeMap;
 

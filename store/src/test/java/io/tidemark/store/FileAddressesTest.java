@@ -3,6 +3,8 @@ package io.tidemark.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Shards;
+import io.tidemark.store.memory.Space;
+import io.tidemark.store.memory.Tmpfs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.tidemark.store;
 
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.row.UnpackedChunk;
 import java.util.ArrayList;
 import java.util.List;
 

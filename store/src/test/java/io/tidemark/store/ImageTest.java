@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Groups;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.NameTable;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.NameTable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;

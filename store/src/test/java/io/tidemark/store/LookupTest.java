@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
+import io.tidemark.store.memory.Block;
+import io.tidemark.store.memory.Slot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

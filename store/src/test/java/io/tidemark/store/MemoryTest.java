@@ -8,11 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.simkit.Seed;
+import io.tidemark.store.memory.Space;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -17,6 +17,7 @@ import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
 import io.tidemark.store.ReaderProcess.Answer;
 import io.tidemark.store.ReaderProcess.Language;
+import io.tidemark.store.file.SharedPath;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;

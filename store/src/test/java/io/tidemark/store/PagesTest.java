@@ -5,12 +5,13 @@ import static io.tidemark.store.Fixtures.settle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Limits;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.RowEditor;
 import io.tidemark.simkit.Seed;
+import io.tidemark.store.memory.Space;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

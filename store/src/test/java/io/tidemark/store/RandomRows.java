@@ -2,10 +2,10 @@ package io.tidemark.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
 import java.util.List;
 import java.util.SplittableRandom;
 

@@ -3,8 +3,8 @@ package io.tidemark.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Tags;
+import io.tidemark.core.row.Deadlines;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.store.memory.SharedCap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

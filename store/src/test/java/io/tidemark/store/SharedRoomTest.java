@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.store.memory.SharedCap;
+import io.tidemark.store.memory.Tmpfs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -14,6 +14,11 @@ import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.simkit.Seed;
+import io.tidemark.store.file.FileLayout;
+import io.tidemark.store.file.SharedPath;
+import io.tidemark.store.file.TimeNamespace;
+import io.tidemark.store.memory.FileSlabs;
+import io.tidemark.store.memory.Space;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -212,7 +217,7 @@ class SharedTableTest {
 
   @Test
   void timeThatOnlyTheWallClockSawCountsAsStaleness() {
-    assertThat(Pauses.earliest(0, Pauses.skewMillis(clock) - 5000, clock))
+    assertThat(ClockGaps.earliest(0, ClockGaps.skewMillis(clock) - 5000, clock))
         .isLessThanOrEqualTo(-5_000_000_000L);
     assertThat(TimeNamespace.offsetNanos(List.of("monotonic   9   0", "boottime    -200   500")))
         .isEqualTo(-199_999_999_500L);

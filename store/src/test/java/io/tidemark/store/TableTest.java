@@ -9,14 +9,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.row.RowEditor;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -4,11 +4,11 @@ import static io.tidemark.store.Model.bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.store.ExpiryModel.Tag;
 import java.util.ArrayList;
 import java.util.Arrays;

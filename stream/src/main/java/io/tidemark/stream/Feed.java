@@ -2,9 +2,9 @@ package io.tidemark.stream;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ShardDigests;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.digest.StateDigest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

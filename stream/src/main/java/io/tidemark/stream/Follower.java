@@ -13,7 +13,7 @@ import io.tidemark.stream.history.History;
 import io.tidemark.stream.history.HistoryServer;
 import io.tidemark.stream.log.BlockingReader;
 import io.tidemark.stream.log.Live;
-import io.tidemark.stream.log.Stretches;
+import io.tidemark.stream.log.LogRanges;
 import io.tidemark.stream.tree.FormerLogReader;
 import io.tidemark.stream.tree.Uplink;
 import java.io.IOException;
@@ -76,7 +76,7 @@ public final class Follower extends LocalFeed {
 
   @Override
   public long heldThrough(long after) {
-    Stretches.Stretch gap = uplink.log().held().firstGap(after, Long.MAX_VALUE);
+    LogRanges.Stretch gap = uplink.log().held().firstGap(after, Long.MAX_VALUE);
     return gap == null ? after : gap.after();
   }
 

@@ -5,9 +5,9 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import io.tidemark.core.ShardDigests;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.history.History;
@@ -73,7 +73,7 @@ public final class OriginFeed extends LocalFeed {
     log.become("saved", true);
     log.lastBlocking();
     history = new History(env, Role.ORIGIN, live, log, bulk, this::otherOrigins, settings);
-    refill = new Refill(env.clock(), live, log, history, settings);
+    refill = new Refill(env, live, log, history, settings);
     oldLog = new OldLogCopy(log, history, refill, settings);
     children =
         new Children(
@@ -227,6 +227,11 @@ public final class OriginFeed extends LocalFeed {
   public Iterator<Batch> batches(long after, long through) {
     return new BlockingReader(
         log, position -> onLoop(env, () -> history.read(position, through)), after, through);
+  }
+
+  /** Takes the queue that Raft's messages meet, before which subscribers give way. */
+  public void raftDelay(Duration delay) {
+    children.onRaftDelay(delay);
   }
 
   /** How many children it is the primary of. */

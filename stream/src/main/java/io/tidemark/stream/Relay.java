@@ -66,7 +66,7 @@ public final class Relay {
     children = new Children(env, self, live, uplink::isRooted, uplink::pass, settings);
     sealer = new Sealer(env, live, history, bulk, settings);
     historyServer = new HistoryServer(env, live, history, sealer, history::shardDigests, settings);
-    refill = new Refill(env.clock(), live, uplink.log(), history, settings);
+    refill = new Refill(env, live, uplink.log(), history, settings);
     offer = new RelayOffer(env, disk, self, bulk);
     env.loop().execute(this::start);
   }

@@ -1,12 +1,12 @@
 package io.tidemark.stream;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Problem;
-import io.tidemark.core.UnknownFields;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.UnknownFields;
+import io.tidemark.core.fleet.NodeInfo;
 import java.util.List;
 
 /**
@@ -65,6 +65,25 @@ public record Report(
   /** This report after it has waited somewhere, so that its staleness stays an upper bound. */
   public Report aged(long millis) {
     return with(health.aged(millis));
+  }
+
+  /**
+   * This report, to be kept instead of an earlier one of its process. It shares what is unchanged,
+   * or the collector would copy that for a whole fleet every second.
+   */
+  public Report following(Report earlier) {
+    return new Report(
+        node.equals(earlier.node) ? earlier.node : node,
+        place,
+        incarnation,
+        sequence,
+        nodeInfo.equals(earlier.nodeInfo) ? earlier.nodeInfo : nodeInfo,
+        health.recalling(earlier.health),
+        upstream,
+        children,
+        leaving,
+        wallMillis,
+        unknown);
   }
 
   /** This report with a reading of its node's wall clock. */

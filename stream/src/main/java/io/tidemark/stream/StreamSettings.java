@@ -49,7 +49,7 @@ public record StreamSettings(
     LongSupplier heapShareBytes,
     Supplier<Pace> largeAnswers,
     Supplier<Pace> catchUp,
-    Supplier<Audience> audience) {
+    Supplier<SubscriberCount> audience) {
 
   public StreamSettings(
       long windowBytes,
@@ -75,14 +75,14 @@ public record StreamSettings(
         () -> Long.MAX_VALUE,
         () -> askBudget(askedBytesPerSecond),
         () -> new Pace(historyBytesPerSecond, Duration.ZERO),
-        Audience::new);
+        SubscriberCount::new);
   }
 
   /** The same for the tables of one node, which share the heap and one link. */
   public StreamSettings sharedBy(IntSupplier tables, long heapBytes) {
     Pace shared = newAskBudget();
     Pace history = catchUp.get();
-    var all = new Audience();
+    var all = new SubscriberCount();
     return sharing(tables, heapBytes, () -> shared, () -> history, () -> all);
   }
 
@@ -96,7 +96,7 @@ public record StreamSettings(
       long heapBytes,
       Supplier<Pace> answers,
       Supplier<Pace> history,
-      Supplier<Audience> all) {
+      Supplier<SubscriberCount> all) {
     return new StreamSettings(
         windowBytes,
         segmentBytes,

@@ -8,8 +8,8 @@ class AudienceTest {
   @Test
   void aTableCountsTheSubscribersOfOthersWhileThoseAreBusy() {
     StreamSettings shared = StreamSettings.defaults().sharedBy(() -> 2, 1 << 30);
-    Audience.Part users = shared.audience().get().join();
-    Audience.Part items = shared.audience().get().join();
+    SubscriberCount.Part users = shared.audience().get().join();
+    SubscriberCount.Part items = shared.audience().get().join();
     for (long millis = 0; millis < 1000; millis += 10) {
       users.onChangeSent(600, millis * 1_000_000);
       items.onChangeSent(900, millis * 1_000_000);

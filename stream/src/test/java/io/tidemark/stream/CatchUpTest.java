@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.stream.log.Batches;

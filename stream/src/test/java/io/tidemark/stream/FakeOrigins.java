@@ -5,19 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Node;
 import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Role;
-import io.tidemark.core.ShardDigests;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.ShardDigests;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.simkit.TappedLink;
@@ -84,6 +84,10 @@ final class FakeOrigins implements Directory {
   }
 
   OriginFeed start(Node node, Env world, String folder) {
+    return start(node, world, folder, settings);
+  }
+
+  OriginFeed start(Node node, Env world, String folder, StreamSettings own) {
     SimHost host = sim.host(node.name());
     try {
       Env env =
@@ -97,8 +101,7 @@ final class FakeOrigins implements Directory {
                 messagesSent++;
                 link.send(message);
               });
-      var feed =
-          new OriginFeed(env, host.disk().folder(folder), node, Tree.bulk(host, node), settings);
+      var feed = new OriginFeed(env, host.disk().folder(folder), node, Tree.bulk(host, node), own);
       feed.onReports(this::onReports);
       feed.onShardDigests(version -> {
         shardDigestCalls++;

@@ -7,6 +7,7 @@ import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.SimHost;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** What the tree adds to a change's way, and what that costs, when the origins beat every 4 ms. */
@@ -88,6 +89,41 @@ class FreshnessTest {
     }
 
     assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(15));
+  }
+
+  @Test
+  void batchesWhoseStampsWaverAtTheEdgeOfASlotWaitNoLongerThanOthers() {
+    var tree = new Tree(1, 3);
+    saveEvery10Millis(tree, 20, _ -> 0);
+    saveEvery10Millis(tree, 100, _ -> tree.sim.random().nextInt(2));
+    tree.forgetLag();
+    saveEvery10Millis(tree, 300, _ -> tree.sim.random().nextInt(2));
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(12));
+  }
+
+  @Test
+  void framesThatTheTimerHasTakenOverSoonLeaveWithABatchAgain() {
+    var tree = new Tree(1, 3);
+    saveEvery10Millis(tree, 40, batch -> batch % 4 < 2 ? 0 : 4);
+    saveEvery10Millis(tree, 10, _ -> 4);
+    tree.forgetLag();
+    saveEvery10Millis(tree, 100, _ -> 4);
+
+    assertThat(tree.worstLag()).isLessThan(Duration.ofMillis(12));
+  }
+
+  /** From the edge of a slot on, each batch so many ms early. It ends just before another edge. */
+  private static void saveEvery10Millis(Tree tree, int batches, IntUnaryOperator earlyMillis) {
+    tree.origins.changesPerStep = 0;
+    long slotNanos = Tree.SMALL.frameInterval().toNanos();
+    long edgeNanos = Math.ceilDiv(tree.sim.nanos() + 1, slotNanos) * slotNanos;
+    for (int batch = 0; batch < batches; batch++) {
+      int early = earlyMillis.applyAsInt(batch);
+      long dueNanos = edgeNanos + Duration.ofMillis(10L * batch).toNanos();
+      tree.sim.runFor(Duration.ofNanos(dueNanos - tree.sim.nanos() - early * 1_000_000L));
+      tree.origins.save(20, 8);
+    }
   }
 
   @Test

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -10,6 +10,7 @@ import io.tidemark.stream.log.Batches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,31 @@ class OldLogCopyTest {
     double bits = 8.0 * (host.bytesReceived() - whenUnderWay[1]);
     assertThat(bits * 1000 / (tree.sim.nanos() - whenUnderWay[0])).isGreaterThan(0.85 * megabits);
     assertThat(host.bytesReceived() - before).isLessThan(Batches.weight(log) * 11 / 10);
+    assertHoldsTheWholeLog(feed);
+  }
+
+  /** As a build's do. Each leaves a batch on the disk, so the gap then ends earlier. */
+  @Test
+  void readsOfTheSameLogDoNotHoldItUp() {
+    OriginFeed feed = emptyAfter(2500, 2000);
+    tree.sim.network().delay(Duration.ofMillis(35), Duration.ZERO);
+    tree.sim.network().longPaths((_, _) -> true, 0);
+    host.linkRate(200_000_000);
+    var reads = new ArrayList<CompletableFuture<List<Batch>>>();
+    for (int i = 1; i <= 8; i++) {
+      long position = log.get(log.size() - 10 * i).after();
+      tree.sim.schedule(
+          seconds(0.5 * i), () -> reads.add(feed.history().read(position, position + 1)));
+    }
+    long start = tree.sim.nanos();
+    long before = host.bytesReceived();
+
+    fill(feed, 0);
+
+    assertThat(reads).hasSize(8).allSatisfy(read -> assertThat(read.resultNow()).hasSize(1));
+    double wireSeconds = 8.0 * Batches.weight(log) / 200_000_000;
+    assertThat(Duration.ofNanos(tree.sim.nanos() - start)).isLessThan(seconds(wireSeconds + 3));
+    assertThat(host.bytesReceived() - before).isLessThan(Batches.weight(log) * 105 / 100);
     assertHoldsTheWholeLog(feed);
   }
 

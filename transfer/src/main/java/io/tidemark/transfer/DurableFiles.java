@@ -1,7 +1,7 @@
 package io.tidemark.transfer;
 
+import io.tidemark.s3.ObjectUpload;
 import io.tidemark.s3.S3Path;
-import io.tidemark.s3.Upload;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -56,7 +56,7 @@ public final class DurableFiles {
     }
   }
 
-  private static void upload(Upload upload, Content content) throws IOException {
+  private static void upload(ObjectUpload upload, Content content) throws IOException {
     try {
       content.writeTo(upload);
       upload.commit();

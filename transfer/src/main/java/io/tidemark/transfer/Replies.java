@@ -1,6 +1,6 @@
 package io.tidemark.transfer;
 
-import io.tidemark.core.Elections;
+import io.tidemark.core.source.Elections;
 import io.tidemark.formats.Json;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;

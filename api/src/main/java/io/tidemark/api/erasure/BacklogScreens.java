@@ -16,7 +16,7 @@ public final class BacklogScreens {
     var found = new HashMap<Reach, Map<KeyHash, Map<String, Long>>>();
     list.entries()
         .forEach(key -> {
-          Watch watch = list.erasureHistory().watchOn(key);
+          ErasureWatch watch = list.erasureHistory().watchOn(key);
           if (watch != null) {
             Map<String, Long> later = watch.seen().keys().getOrDefault(key.hash(), Map.of());
             ends(watch, key.position(), later)
@@ -33,7 +33,8 @@ public final class BacklogScreens {
   }
 
   /** By source, the end of the backlog that may hold older changes to one key. */
-  private static Map<String, Long> ends(Watch watch, long erasedAt, Map<String, Long> later) {
+  private static Map<String, Long> ends(
+      ErasureWatch watch, long erasedAt, Map<String, Long> later) {
     var ends = new HashMap<String, Long>();
     Screen.leftOutBy(later)
         .forEach(source -> ends.put(source, watch.seen().through().getOrDefault(source, -1L)));

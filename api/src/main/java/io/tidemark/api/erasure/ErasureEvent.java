@@ -1,8 +1,8 @@
 package io.tidemark.api.erasure;
 
 import io.tidemark.core.BatchId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 
 /**
  * A write with an erase or unerase, at the positions after {@code after}.

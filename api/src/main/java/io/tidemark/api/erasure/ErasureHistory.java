@@ -1,12 +1,12 @@
 package io.tidemark.api.erasure;
 
 import io.tidemark.core.BatchId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.Features;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record ErasureHistory(
     long since,
     List<ErasureEvent> events,
-    List<Watch> watches,
+    List<ErasureWatch> watches,
     @Nullable ErasureEvent seeded,
     Map<String, Long> offsets,
     Withheld withheld,
@@ -64,15 +64,16 @@ public record ErasureHistory(
   }
 
   /** The watch on an erasure; null if there was none. */
-  public @Nullable Watch watchOn(ErasureList.Entry erasure) {
+  public @Nullable ErasureWatch watchOn(ErasureList.Entry erasure) {
     long position = erasure.position();
     // Position 1 also stands for an erasure that a restore has carried out, which no watch saw.
     if (position == 1
         && withheld.screens().stream().anyMatch(one -> one.keys().containsKey(erasure.hash()))) {
       return null;
     }
-    var probe = new Watch(0, position, 0, new Screen(Map.of(), Map.of()));
-    int found = Collections.binarySearch(watches, probe, Comparator.comparingLong(Watch::through));
+    var probe = new ErasureWatch(0, position, 0, new Screen(Map.of(), Map.of()));
+    int found =
+        Collections.binarySearch(watches, probe, Comparator.comparingLong(ErasureWatch::through));
     int place = found < 0 ? ~found : found;
     return place < watches.size() && watches.get(place).after() < position
         ? watches.get(place)
@@ -88,7 +89,7 @@ public record ErasureHistory(
         .collect(Collectors.toSet());
   }
 
-  public ErasureHistory withWatches(List<Watch> all) {
+  public ErasureHistory withWatches(List<ErasureWatch> all) {
     return new ErasureHistory(
         since, events, all, seeded, offsets, withheld, epochs, followedEpochs);
   }
@@ -105,7 +106,7 @@ public record ErasureHistory(
   }
 
   void encode(Encoder out) {
-    out.varint(since).list(events, ErasureEvent::encode).list(watches, Watch::encode);
+    out.varint(since).list(events, ErasureEvent::encode).list(watches, ErasureWatch::encode);
     Screen.encode(offsets, out.optional(seeded, ErasureEvent::encode));
     withheld.encode(out);
     new FieldWriter(out)
@@ -117,7 +118,7 @@ public record ErasureHistory(
   static ErasureHistory decode(Decoder in) {
     long since = in.varint();
     List<ErasureEvent> events = in.list(ErasureEvent::decode);
-    List<Watch> watches = in.list(Watch::decode);
+    List<ErasureWatch> watches = in.list(ErasureWatch::decode);
     ErasureEvent seeded = in.optional(ErasureEvent::decode);
     Map<String, Long> offsets = Screen.offsets(in);
     Withheld withheld = Withheld.decode(in);

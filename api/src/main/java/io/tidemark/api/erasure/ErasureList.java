@@ -1,7 +1,7 @@
 package io.tidemark.api.erasure;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -284,7 +284,7 @@ public final class ErasureList {
   /**
    * Reads a list that is all that the stream holds.
    *
-   * @throws io.tidemark.core.MalformedException if it is damaged or cut short
+   * @throws io.tidemark.core.codec.MalformedException if it is damaged or cut short
    */
   public static ErasureList read(InputStream stream) throws IOException {
     var checked = new CheckedInputStream(stream, new CRC32C());

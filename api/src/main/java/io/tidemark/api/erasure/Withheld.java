@@ -1,7 +1,7 @@
 package io.tidemark.api.erasure;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;

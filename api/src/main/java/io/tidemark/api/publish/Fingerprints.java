@@ -2,10 +2,10 @@ package io.tidemark.api.publish;
 
 import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.HeapShare;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +114,8 @@ public final class Fingerprints {
   }
 
   boolean hasAny(int partition) {
-    return tables.get(partition) != null;
+    long[] table = tables.get(partition);
+    return table != null && table.length > 1;
   }
 
   boolean contains(int partition, long print) {

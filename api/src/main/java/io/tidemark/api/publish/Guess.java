@@ -37,7 +37,10 @@ public enum Guess {
   WINDOW,
 
   /** In most rows a tag vanishes, loses its deadline, or falls from many values to one. */
-  CONTENT;
+  CONTENT,
+
+  /** A revert since the stamp would keep its values where the job has its own. */
+  REVERT;
 
   /**
    * What a bare {@code --force} sends. Every release reads these, and together they pass the checks

@@ -1,8 +1,8 @@
 package io.tidemark.api.publish;
 
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Point;
+import io.tidemark.core.row.Deadlines;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -101,186 +101,37 @@ public record PublishRequest(
     force = Set.copyOf(force);
   }
 
-  /** For anything but a revert. */
-  public PublishRequest(
-      String id,
-      long at,
-      @Nullable Map<String, Long> offsets,
-      @Nullable String logId,
-      List<String> files,
-      @Nullable Long expectRows,
-      Set<Guess> force,
-      boolean dryRun,
-      boolean hold,
-      boolean oneWave,
-      @Nullable String chain,
-      @Nullable Long followed,
-      @Nullable Map<String, Integer> epochs,
-      @Nullable Long ageMs,
-      @Nullable String cut,
-      @Nullable String point,
-      @Nullable Boolean partial,
-      @Nullable Long expiredBy,
-      @Nullable Long readAt,
-      @Nullable Set<String> timestampTags,
-      @Nullable Boolean liveCounters) {
-    this(
-        id,
-        at,
-        offsets,
-        logId,
-        files,
-        expectRows,
-        force,
-        dryRun,
-        hold,
-        oneWave,
-        chain,
-        followed,
-        epochs,
-        ageMs,
-        cut,
-        point,
-        partial,
-        expiredBy,
-        readAt,
-        timestampTags,
-        liveCounters,
-        null);
+  /** Starts one with no id, that forces nothing. */
+  public static PublishRequestBuilder builder(long position, List<String> files) {
+    return new PublishRequestBuilder(position, files);
   }
 
-  /** With no word of when Kafka was read, or of timestamps. */
-  public PublishRequest(
-      String id,
-      long at,
-      @Nullable Map<String, Long> offsets,
-      @Nullable String logId,
-      List<String> files,
-      @Nullable Long expectRows,
-      Set<Guess> force,
-      boolean dryRun,
-      boolean hold,
-      boolean oneWave,
-      @Nullable String chain,
-      @Nullable Long followed,
-      @Nullable Map<String, Integer> epochs,
-      @Nullable Long ageMs,
-      @Nullable String cut,
-      @Nullable String point,
-      @Nullable Boolean partial,
-      @Nullable Long expiredBy) {
-    this(
-        id,
-        at,
-        offsets,
-        logId,
-        files,
-        expectRows,
-        force,
-        dryRun,
-        hold,
-        oneWave,
-        chain,
-        followed,
-        epochs,
-        ageMs,
-        cut,
-        point,
-        partial,
-        expiredBy,
-        null,
-        null,
-        null);
-  }
-
-  /** With a stamp that has no chain. */
-  public PublishRequest(
-      String id,
-      long at,
-      @Nullable Map<String, Long> offsets,
-      @Nullable String logId,
-      List<String> files,
-      @Nullable Long expectRows,
-      Set<Guess> force,
-      boolean dryRun,
-      boolean hold,
-      boolean oneWave) {
-    this(
-        id,
-        at,
-        offsets,
-        logId,
-        files,
-        expectRows,
-        force,
-        dryRun,
-        hold,
-        oneWave,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null);
+  private PublishRequestBuilder copy() {
+    return new PublishRequestBuilder(this);
   }
 
   /** Refused with {@code not_newer} unless it is above every followed version published so far. */
   public PublishRequest following(long version) {
-    return with(force, version);
+    return copy().followed(version).build();
   }
 
   public PublishRequest forcing(Guess guess) {
     var more = EnumSet.of(guess);
     more.addAll(force);
-    return with(more, followed);
+    return copy().force(more).build();
   }
 
   public PublishRequest reverting(Reverted changes) {
-    return with(force, followed, files, readAt, timestampTags, changes);
-  }
-
-  private PublishRequest with(Set<Guess> force, @Nullable Long version) {
-    return with(force, version, files, readAt, timestampTags, reverted);
-  }
-
-  private PublishRequest with(
-      Set<Guess> force,
-      @Nullable Long version,
-      List<String> files,
-      @Nullable Long readAt,
-      @Nullable Set<String> timestampTags,
-      @Nullable Reverted changes) {
-    return new PublishRequest(
-        id,
-        at,
-        offsets,
-        logId,
-        files,
-        expectRows,
-        force,
-        dryRun,
-        hold,
-        oneWave,
-        chain,
-        version,
-        epochs,
-        ageMs,
-        cut,
-        point,
-        partial,
-        expiredBy,
-        readAt,
-        timestampTags,
-        liveCounters,
-        changes);
+    return copy().reverted(changes).build();
   }
 
   /** Whether two parts' requests differ only in what their own files give. */
   public boolean isOfOneBuildWith(PublishRequest other) {
-    return with(force, followed, List.of(), null, null, reverted)
-        .equals(other.with(other.force, other.followed, List.of(), null, null, other.reverted));
+    return withoutFiles().equals(other.withoutFiles());
+  }
+
+  private PublishRequest withoutFiles() {
+    return copy().files(List.of()).readAt(null).timestampTags(null).build();
   }
 
   /** That of a whole build, from those of its parts in their order. */
@@ -295,19 +146,20 @@ public record PublishRequest(
         files.add("part %d's %s".formatted(i + 1, file));
       }
     }
-    return first.with(
-        first.force,
-        first.followed,
-        files,
-        parts.stream()
-            .flatMap(part -> Stream.ofNullable(part.readAt))
-            .min(Long::compare)
-            .orElse(null),
-        parts.stream()
-            .flatMap(part -> Stream.ofNullable(part.timestampTags))
-            .flatMap(Set::stream)
-            .collect(Collectors.toSet()),
-        first.reverted);
+    return first
+        .copy()
+        .files(files)
+        .readAt(
+            parts.stream()
+                .flatMap(part -> Stream.ofNullable(part.readAt))
+                .min(Long::compare)
+                .orElse(null))
+        .timestampTags(
+            parts.stream()
+                .flatMap(part -> Stream.ofNullable(part.timestampTags))
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet()))
+        .build();
   }
 
   /** For a table that a cluster has served, about which nothing need be guessed. */
@@ -319,25 +171,14 @@ public record PublishRequest(
       @Nullable Long rows,
       boolean oneWave,
       long ageMs) {
-    return new PublishRequest(
-        id,
-        at,
-        offsets,
-        null,
-        files,
-        rows,
-        Guess.ALL,
-        /* dryRun= */ false,
-        /* hold= */ false,
-        oneWave,
-        null,
-        null,
-        null,
-        ageMs,
-        null,
-        null,
-        null,
-        null);
+    return builder(at, files)
+        .id(id)
+        .offsets(offsets)
+        .expectRows(rows)
+        .force(Guess.ALL)
+        .oneWave(oneWave)
+        .ageMs(ageMs)
+        .build();
   }
 
   public boolean reverts() {

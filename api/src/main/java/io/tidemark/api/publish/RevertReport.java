@@ -12,6 +12,8 @@ import java.util.List;
  * @param contestedRows how many rows have those
  * @param barred how many keys stay as they are because their erasure stands
  * @param readAgain the sources of those changes, if the nightly job reads sources itself
+ * @param needsVersion whether a row differs, or no earlier revert has recorded those changes. A job
+ *     that lacks them is refused only by that record
  */
 public record RevertReport(
     Reverted reverted,
@@ -22,9 +24,13 @@ public record RevertReport(
     List<Place> contestedSamples,
     long barred,
     List<String> barredSamples,
-    List<String> readAgain) {
+    List<String> readAgain,
+    boolean needsVersion) {
   public static final String PATH = "/v1/revert";
 
   /** Both are in quotes, and may be cut short. */
-  public record Place(String key, String tag) {}
+  public record Place(String key, String tag) {
+    /** In place of a tag, for a row that is in doubt though none of its tags would differ. */
+    public static final String ROW = "";
+  }
 }

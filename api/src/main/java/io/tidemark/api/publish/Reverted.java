@@ -1,8 +1,8 @@
 package io.tidemark.api.publish;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.WriteHead;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Set;
 import java.util.TreeSet;
 

@@ -2,12 +2,12 @@ package io.tidemark.api.publish;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
-import io.tidemark.core.RowPacker;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.RowPacker;
 import java.util.Arrays;
 import java.util.List;
 
@@ -29,7 +29,7 @@ public final class UploadBlock {
 
   private static final byte[] LINE_START = "{\"key\":\"".getBytes(UTF_8);
 
-  private final Block block = new Block();
+  private final PartitionedBlock block = new PartitionedBlock();
   private final Fingerprints known;
   private final UploadNames names;
   private final UploadNames.Finder finder;
@@ -107,7 +107,7 @@ public final class UploadBlock {
   }
 
   public boolean isFull() {
-    return bytes >= Block.FULL_BYTES;
+    return bytes >= PartitionedBlock.FULL_BYTES;
   }
 
   /**

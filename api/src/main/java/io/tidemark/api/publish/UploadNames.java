@@ -1,11 +1,11 @@
 package io.tidemark.api.publish;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.NameTable;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowPacker;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.NameTable;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowPacker;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.tidemark.api.seed;
 
-import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.source.Cursors;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

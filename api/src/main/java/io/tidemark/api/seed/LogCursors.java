@@ -1,6 +1,6 @@
 package io.tidemark.api.seed;
 
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.tidemark.api.write;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.TakeoverStatus;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -36,7 +36,7 @@ public record Copy(
     List<Write> writes,
     List<Cursors.Bookmark> bookmarks,
     boolean allowsDoubles,
-    @Nullable List<Standing> standings,
+    @Nullable List<TakeoverStatus> standings,
     List<Cursors.Writer> writers,
     List<String> retired) {
   public static final String SOURCE = "tidemark.followed";
@@ -136,7 +136,7 @@ public record Copy(
     out.uuid(1, log).uint(2, after).uint(3, through).string(4, mark);
     out.messages(5, sources, Reach::write).values(6, writes, Write::encode);
     out.messages(7, bookmarks, Cursors.Bookmark::write).bool(8, allowsDoubles);
-    out.message(9, standings, (all, to) -> to.messages(1, all, Standing::write));
+    out.message(9, standings, (all, to) -> to.messages(1, all, TakeoverStatus::write));
     out.messages(10, writers, Cursors.Writer::write)
         .strings(11, retired)
         .uints(12, Write.timeSteps(writes))
@@ -155,7 +155,7 @@ public record Copy(
         Write.by(Write.timed(in.values(6, Write::decode), in.uints(12)), in.strings(13)),
         in.messages(7, Cursors.Bookmark::read),
         in.bool(8),
-        in.optionalMessage(9, all -> all.messages(1, Standing::read)),
+        in.optionalMessage(9, all -> all.messages(1, TakeoverStatus::read)),
         in.messages(10, Cursors.Writer::read),
         in.strings(11));
   }

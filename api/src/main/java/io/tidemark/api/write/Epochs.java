@@ -41,8 +41,8 @@ public record Epochs(List<Start> starts, Optional<Lost> lost) {
    * The first offset that was read from an epoch.
    *
    * @param unclean whether other records may once have had the offsets from here on. That is how
-   *     release 0.4.1 notes it. Once the origins take {@link io.tidemark.core.Elections}, no more
-   *     are made
+   *     release 0.4.1 notes it. Once the origins take {@link io.tidemark.core.source.Elections}, no
+   *     more are made
    */
   public record Start(int epoch, long offset, boolean unclean) {
     public Start(int epoch, long offset) {

@@ -2,9 +2,9 @@ package io.tidemark.api.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.ChunkId;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,12 +1,12 @@
 package io.tidemark.api.write;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Restriction;
-import io.tidemark.core.RowEditor;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.row.RowEditor;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.tidemark.api.write;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 
 /**

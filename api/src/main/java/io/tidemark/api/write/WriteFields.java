@@ -1,8 +1,8 @@
 package io.tidemark.api.write;
 
 import io.tidemark.core.Features;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.MalformedException;
 import java.util.List;
 
 /** The numbered fields of a write's body. */

@@ -3,10 +3,10 @@ package io.tidemark.reads.races;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.Row;
 import io.tidemark.store.Stage;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowEditor;
+import io.tidemark.core.row.RowEditor;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;

@@ -2,7 +2,7 @@ package io.tidemark.reads.stores;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowEditor;
+import io.tidemark.core.row.RowEditor;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;

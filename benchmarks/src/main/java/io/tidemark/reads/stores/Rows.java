@@ -1,9 +1,9 @@
 package io.tidemark.reads.stores;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowEditor;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowEditor;
 import java.util.Arrays;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;

@@ -91,12 +91,7 @@ final class FleetText {
             + tally(fleet.origins().stream().map(FleetStatus.Origin::state))
             + leader(fleet));
     lines.add("relays       " + tally(fleet.relays().stream().map(Member::state)));
-    lines.add(
-        "subscribers  "
-            + counts(fleet.totals().states())
-            + (fleet.tables().size() > 1
-                ? ", of the table " + fleet.tables().getFirst().name()
-                : ""));
+    lines.add("subscribers  " + subscribers(fleet));
     for (FleetStatus.Table table : fleet.tables()) {
       String where = fleet.tables().size() > 1 ? "in " + table.name() + ", " : "";
       table.restrictions().forEach(each -> lines.add("restricted   " + where + each.describe()));
@@ -162,6 +157,16 @@ final class FleetText {
           "\n\n" + tables(fleet) + "\n`tidemark status --table NAME` shows one of them in full.";
     }
     return nodes.isEmpty() ? text : text + "\n\n" + table(nodes);
+  }
+
+  /** The totals are the first table's. */
+  private static String subscribers(FleetStatus fleet) {
+    FleetStatus.Table first = fleet.tables().getFirst();
+    String states = counts(fleet.totals().states());
+    if (fleet.tables().size() == 1) {
+      return states;
+    }
+    return first.unused() ? "by table, below" : states + ", of the table " + first.name();
   }
 
   private static Columns groups(String kind, List<FleetStatus.Group> groups) {

@@ -5,12 +5,11 @@ import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Quantities;
 import io.tidemark.cli.Text;
-import io.tidemark.client.RefusedException;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.core.Utf8;
+import io.tidemark.core.codec.Utf8;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
@@ -102,10 +101,6 @@ public final class GetCommand extends Action {
             ? cluster.connect()
             : cluster.connectToSubscriber(subscriber, cluster.table())) {
       return Replies.tree(node.call(subscriber == null ? call : call.retryFor(Duration.ZERO)));
-    } catch (RefusedException e) {
-      throw e.code().equals("no_version") && cluster.tables().isEmpty()
-          ? e.adding(". Without --table, this reads the table default")
-          : e;
     }
   }
 

@@ -42,6 +42,9 @@ public final class VersionsCommand extends Action {
               + version.note());
     }
     return result(
-        answer, versions.isEmpty() ? "No table has been published yet." : table.toString());
+        answer,
+        versions.isEmpty()
+            ? "The table %s has no version yet.".formatted(cluster.table())
+            : table.toString());
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.status.Words;
 import io.tidemark.api.status.WriterList;
 import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
+import io.tidemark.cli.WriterName;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
@@ -49,7 +50,7 @@ public final class WritersCommand extends Action {
       for (WriterList.Writer writer : Replies.as(WriterList.class, answer).writers()) {
         columns.add(
             table,
-            writer.name().isEmpty() ? "(no name)" : writer.name(),
+            writer.name().isEmpty() ? WriterName.NONE : writer.name(),
             Words.count((long) Math.ceil(writer.rate())) + "/s",
             Words.count(writer.changes()),
             writer.lastWrite().truncatedTo(ChronoUnit.SECONDS),
@@ -88,7 +89,10 @@ public final class WritersCommand extends Action {
   abstract static class OnWriter extends Action {
     @Mixin ClusterOptions cluster;
 
-    @Parameters(paramLabel = "NAME", description = "As `writers` lists it, or a feed's.")
+    @Parameters(
+        paramLabel = "NAME",
+        converter = WriterName.class,
+        description = "As `writers` lists it, or a feed's.")
     String name;
 
     /** Makes the call in each table, and says what is then in force. */
@@ -126,7 +130,8 @@ public final class WritersCommand extends Action {
     @Override
     public Integer call() throws IOException {
       if (name.isEmpty()) {
-        throw usage("writes with no name cannot be blocked apart: use `tidemark table freeze`");
+        throw usage(
+            "writes with no name cannot be blocked apart: use `tidemark table freeze`, and give each service a certificate of its own, as with `tidemark credentials --out pki etl=write`");
       }
       List<TableName> tables = tables(cluster);
       int code = inEach(tables, Call.post(WriterList.RESTRICTIONS_PATH).query("reason", reason));

@@ -13,20 +13,20 @@ import io.tidemark.kafka.Bootstrap;
 import io.tidemark.kafka.Brokers;
 import io.tidemark.kafka.ClientSetup;
 import io.tidemark.kafka.Connector;
+import io.tidemark.kafka.ConnectorProgress;
 import io.tidemark.kafka.Goal;
 import io.tidemark.kafka.Isolation;
 import io.tidemark.kafka.Locator;
 import io.tidemark.kafka.Lookout;
 import io.tidemark.kafka.MetricsPort;
 import io.tidemark.kafka.Outage;
-import io.tidemark.kafka.Overlap;
-import io.tidemark.kafka.Rehearsal;
-import io.tidemark.kafka.Sample;
+import io.tidemark.kafka.PollWarmUp;
 import io.tidemark.kafka.SchemaWait;
-import io.tidemark.kafka.Tally;
 import io.tidemark.kafka.Topic;
 import io.tidemark.kafka.TopicEnds;
 import io.tidemark.kafka.TopicFeed;
+import io.tidemark.kafka.TopicOverlap;
+import io.tidemark.kafka.TopicSample;
 import io.tidemark.kafka.Usability;
 import io.tidemark.kafka.records.RecordReader;
 import io.tidemark.load.BookmarkClient;
@@ -148,7 +148,7 @@ public final class KafkaCommand extends Action {
     String groupId = properties.getProperty(ConsumerConfig.GROUP_ID_CONFIG);
     var finished = new CompletableFuture<Void>();
     try (Origins origins = cluster.connect();
-        var tally = new Tally(setAsideFile);
+        var tally = new ConnectorProgress(setAsideFile);
         var _ =
             http == null || start.placing().given()
                 ? null
@@ -184,7 +184,7 @@ public final class KafkaCommand extends Action {
       throw usage("--dry-run shows 1 to 1000 records");
     }
     try {
-      var run = DryRun.of(Sample.of(properties, topic, count, timeout), reader);
+      var run = DryRun.of(TopicSample.of(properties, topic, count, timeout), reader);
       result(run, run.text());
       return run.unusable() == 0 ? 0 : 1;
     } catch (KafkaException e) {
@@ -225,7 +225,7 @@ public final class KafkaCommand extends Action {
   private int ingest(
       TopicFeed feed, String groupId, Properties properties, CompletableFuture<Void> finished)
       throws IOException {
-    var locator = new Locator(feed, groupId, new Overlap(feed, properties));
+    var locator = new Locator(feed, groupId, new TopicOverlap(feed, properties));
     Goal goal =
         Outage.outlast(
             startLimit(),
@@ -238,7 +238,7 @@ public final class KafkaCommand extends Action {
     // Once it has joined the group, its partitions wait for whatever it has left to do.
     feed.writeSender().connect();
     if (!untilEnd) {
-      Rehearsal.run(feed, properties);
+      PollWarmUp.run(feed, properties);
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> leave(finished)));
     try (var _ = new Lookout(feed.topic());
@@ -257,7 +257,7 @@ public final class KafkaCommand extends Action {
         }
       } while (end != Connector.End.DONE && !stopped);
     }
-    Tally tally = feed.tally();
+    ConnectorProgress tally = feed.tally();
     return result(
         Json.object("changes", tally.changes(), "set_aside", tally.setAside()),
         "Saved %,d changes and set aside %,d records".formatted(tally.changes(), tally.setAside()));

@@ -8,7 +8,7 @@ import io.tidemark.net.Address;
 import io.tidemark.net.Tripwires;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.node.RunningNode;
-import io.tidemark.publish.build.HeapTarget;
+import io.tidemark.publish.work.HeapTarget;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import java.io.IOException;

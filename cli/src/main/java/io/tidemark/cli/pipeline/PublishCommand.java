@@ -17,9 +17,9 @@ import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.upload.LostParts;
 import io.tidemark.transfer.upload.Merge;
-import io.tidemark.transfer.upload.Part;
 import io.tidemark.transfer.upload.StampFile;
 import io.tidemark.transfer.upload.Upload;
+import io.tidemark.transfer.upload.UploadPart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,7 +50,7 @@ import tools.jackson.databind.JsonNode;
       "  tidemark publish first.jsonl --at 0 --wait",
       "  cp input/_stamp.json build/ && tidemark publish build/ --id nightly-2027-01-05",
       "  tidemark publish changed.jsonl --changed-only --stamp input/",
-      "  tidemark cut --stamp scores/ && score-users scores/ && tidemark publish scores/ --merge",
+      "  tidemark publish scores/ --merge --stamp input/ --replace lookalike:",
       "  tidemark publish third/ --part 3/8 --id nightly-2027-01-05 --stamp input/ --expect-rows 90000000",
       "  tidemark publish build/ --at-offsets offsets.json --tags-column tags --dry-run"
     })
@@ -97,6 +97,13 @@ public final class PublishCommand extends Action {
   boolean merge;
 
   @Option(
+      names = "--replace",
+      paramLabel = "PREFIX",
+      description =
+          "With --merge, a line also removes its row's other tags that begin with this, such as seg:.")
+  List<String> replaced = new ArrayList<>();
+
+  @Option(
       names = "--wait",
       description = "Return only once every subscriber that is in touch serves it.")
   boolean waits;
@@ -108,7 +115,7 @@ public final class PublishCommand extends Action {
       paramLabel = "CHECK",
       preprocessor = BareForce.class,
       description =
-          "Pass every check that is a guess, or only those named: size, table, content, parts, cut, older, offsets, sourceless, reused, seam, window, gap, replayed, former.")
+          "Pass every check that is a guess, or only those named: size, table, content, parts, cut, older, revert, offsets, sourceless, reused, seam, window, gap, replayed, former.")
   List<Guess> force = new ArrayList<>();
 
   @Option(
@@ -218,7 +225,7 @@ public final class PublishCommand extends Action {
   @Override
   public Integer call() throws Exception {
     checkUsage();
-    Part part = part();
+    UploadPart part = part();
     StampFile stamp = stamp();
     if (merge && (stamp.offsets() != null || expiredBy != null || stamp.expiredBy() != null)) {
       throw usage(
@@ -226,7 +233,7 @@ public final class PublishCommand extends Action {
     }
     List<TableFile> files = TableFile.find(paths, format);
     try (Origins origins = cluster.connect();
-        Merge merging = merge ? new Merge(files) : null) {
+        Merge merging = merge ? new Merge(files, replaced) : null) {
       var options =
           new TableOptions(
               keyColumn,
@@ -283,14 +290,12 @@ public final class PublishCommand extends Action {
     }
   }
 
-  private Part part() {
+  private UploadPart part() {
     if (partText != null && !isGiven("--id")) {
       throw usage("--part needs an --id, the same for all parts");
-    } else if (partText != null && merge) {
-      throw usage("--merge reads the whole cut, so it takes no --part");
     }
     try {
-      return partText == null ? Part.WHOLE : Part.parse(partText);
+      return partText == null ? UploadPart.WHOLE : UploadPart.parse(partText);
     } catch (IllegalArgumentException e) {
       throw usage("--part: " + e.getMessage());
     }
@@ -303,6 +308,10 @@ public final class PublishCommand extends Action {
       throw usage("--hold stops after the canaries, and --one-wave has none");
     } else if (merge && partText != null) {
       throw usage("--merge takes no --part: give one command all the files");
+    } else if (!replaced.isEmpty() && !merge) {
+      throw usage("--replace needs --merge: without it, a line replaces its whole row");
+    } else if (replaced.contains("")) {
+      throw usage("--replace is empty, and would remove every other job's tags");
     } else if (id.isEmpty()) {
       throw usage("--id is empty");
     }
@@ -354,29 +363,28 @@ public final class PublishCommand extends Action {
           "the stamp has expired_by %d, and --expired-by %d"
               .formatted(stamp.expiredBy(), expiredBy));
     }
-    return new PublishRequest(
-        id,
-        stamp.position(),
-        stamp.offsets(),
-        stamp.logId(),
-        files.stream().map(TableFile::placePrefix).toList(),
-        rows,
-        Set.copyOf(force),
-        dryRun,
-        hold,
-        oneWave,
-        stamp.chain(),
-        null,
-        stamp.epochs(),
-        null,
-        stamp.cut(),
-        stamp.point(),
-        (changedOnly || merge) ? true : null,
+    return PublishRequest.builder(
+            stamp.position(), files.stream().map(TableFile::placePrefix).toList())
+        .id(id)
+        .offsets(stamp.offsets())
+        .logId(stamp.logId())
+        .expectRows(rows)
+        .force(Set.copyOf(force))
+        .dryRun(dryRun)
+        .hold(hold)
+        .oneWave(oneWave)
+        .chain(stamp.chain())
+        .epochs(stamp.epochs())
+        .cut(stamp.cut())
+        .point(stamp.point())
+        .partial((changedOnly || merge) ? true : null)
         // A merge drops no tag for having expired, so each removal is meant.
-        merge ? Long.valueOf(0) : (stamp.expiredBy() != null ? stamp.expiredBy() : expiredBy),
-        timestamps == null ? null : stamp.readAt(),
-        timestamps,
-        keepLiveCounters ? true : null);
+        .expiredBy(
+            merge ? Long.valueOf(0) : (stamp.expiredBy() != null ? stamp.expiredBy() : expiredBy))
+        .readAt(timestamps == null ? null : stamp.readAt())
+        .timestampTags(timestamps)
+        .liveCounters(keepLiveCounters ? true : null)
+        .build();
   }
 
   /** Keeps a bare {@code --force} from taking the file after it for its value. */

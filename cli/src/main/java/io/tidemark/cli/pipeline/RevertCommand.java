@@ -10,6 +10,7 @@ import io.tidemark.cli.Action;
 import io.tidemark.cli.ClusterOptions;
 import io.tidemark.cli.Quantities;
 import io.tidemark.cli.Text;
+import io.tidemark.cli.WriterName;
 import io.tidemark.cli.fleet.RolloutWait;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -52,6 +53,8 @@ import tools.jackson.databind.JsonNode;
     sortOptions = false,
     footer = {
       "",
+      "Exits with 1 if it leaves any row NOT MENDED, though it publishes the others.",
+      "",
       "Examples:",
       "  tidemark revert --writer etl --since 2h --dry-run",
       "  tidemark revert --writer etl --since 2027-01-05T14:30:00Z --until 2027-01-05T15:10:00Z --wait"
@@ -63,6 +66,7 @@ public final class RevertCommand extends Action {
       names = "--writer",
       required = true,
       paramLabel = "NAME",
+      converter = WriterName.class,
       description = "As `writers` lists it, or a feed's. '' stands for the writes with no name.")
   String writer;
 
@@ -159,10 +163,13 @@ public final class RevertCommand extends Action {
       throws IOException, InterruptedException {
     Map<String, @Nullable Object> fields = Json.object("version", null, "revert", report);
     var lines = new ArrayList<>(List.of(describe(report)));
+    if (report.barred() > 0) {
+      lines.addFirst(barred(report));
+    }
     if (report.contested() > 0) {
       lines.addFirst(contested(report));
     }
-    if (report.rows() > 0) {
+    if (report.needsVersion()) {
       String id = "revert-" + UUID.randomUUID();
       var upload =
           new Upload(
@@ -191,36 +198,33 @@ public final class RevertCommand extends Action {
         RolloutWait.await(origins, version, id, upload.left(), this::progress);
       }
     }
-    lines.addAll(notes(report));
-    return result(
+    if (!report.readAgain().isEmpty()) {
+      lines.add(readAgain(report));
+    }
+    result(
         fields,
         String.join("\n", lines.stream().map(Text::printable).toList())
             .replace("`tidemark rollback`", cluster.table().inAdvice("`tidemark rollback`")));
+    return report.barred() > 0 || (report.contested() > 0 && !overBuilds) ? 1 : 0;
   }
 
   /**
    * The rows lack changes from before their stamp on purpose, and may be any share of the table.
    */
   private PublishRequest request(String id, JsonNode cut, long rows) {
-    return new PublishRequest(
-        id,
-        cut.path("position").asLong(),
-        null,
-        cut.path("log_id").asString(),
-        List.of("the revert's line"),
-        rows,
-        Set.of(Guess.SIZE, Guess.CONTENT, Guess.TABLE, Guess.SEAM),
-        dryRun,
-        /* hold= */ false,
-        oneWave,
-        cut.path("chain").stringValue(null),
-        null,
-        null,
-        null,
-        cut.path("name").asString(),
-        cut.path("point").stringValue(null),
-        /* partial= */ true,
-        /* expiredBy= */ 0L);
+    return PublishRequest.builder(cut.path("position").asLong(), List.of("the revert's line"))
+        .id(id)
+        .logId(cut.path("log_id").asString())
+        .expectRows(rows)
+        .force(Set.of(Guess.SIZE, Guess.CONTENT, Guess.TABLE, Guess.SEAM))
+        .dryRun(dryRun)
+        .oneWave(oneWave)
+        .chain(cut.path("chain").stringValue(null))
+        .cut(cut.path("name").asString())
+        .point(cut.path("point").stringValue(null))
+        .partial(true)
+        .expiredBy(0L)
+        .build();
   }
 
   private String describe(RevertReport report) {
@@ -240,22 +244,17 @@ public final class RevertCommand extends Action {
             .formatted(report.contestedRows(), which)
         + report.contestedSamples().stream()
             .limit(SAMPLES_SHOWN)
-            .map(place -> place.tag() + " in " + place.key())
+            .map(place -> (place.tag().isEmpty() ? "the row " : place.tag() + " in ") + place.key())
             .collect(Collectors.joining(", ", " Among them: ", ""));
   }
 
-  private List<String> notes(RevertReport report) {
-    var notes = new ArrayList<String>();
-    if (report.barred() > 0) {
-      notes.add(
-          "%,d erased keys have been written since their erasure, and take no build. Erase them again, or correct them by writes. Among them: %s"
-              .formatted(report.barred(), String.join(", ", report.barredSamples())));
-    }
-    if (!report.readAgain().isEmpty()) {
-      notes.add(
-          "The last whole build was stamped by offsets, so its job will read the same records again, from %s. Have it leave them out, or its next build brings them back."
-              .formatted(String.join(", ", report.readAgain())));
-    }
-    return notes;
+  private static String barred(RevertReport report) {
+    return "NOT MENDED: %,d erased keys have been written since their erasure, and take no build. Erase them again, or correct them by writes. Among them: %s"
+        .formatted(report.barred(), String.join(", ", report.barredSamples()));
+  }
+
+  private static String readAgain(RevertReport report) {
+    return "The last whole build was stamped by offsets, so its job will read the same records again, from %s. Have it leave them out, or its next build brings them back."
+        .formatted(String.join(", ", report.readAgain()));
   }
 }

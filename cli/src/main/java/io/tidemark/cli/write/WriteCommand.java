@@ -15,10 +15,10 @@ import io.tidemark.core.Change;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.load.BookmarkClient;
-import io.tidemark.load.Bookmarks;
 import io.tidemark.load.Choice;
 import io.tidemark.load.FeedProof;
 import io.tidemark.load.FileFollower;
+import io.tidemark.load.LoadBookmarks;
 import io.tidemark.load.LogFolder;
 import io.tidemark.load.NamedLoad;
 import io.tidemark.load.PipeFollower;
@@ -151,7 +151,7 @@ public final class WriteCommand extends TablesAction {
     Path path = LogFolder.inRealFolder(given);
     try (Origins origins = cluster.connect()) {
       WriteSender sender = sender(origins);
-      Bookmarks bookmarks = bookmarks(origins, sender, name);
+      LoadBookmarks bookmarks = bookmarks(origins, sender, name);
       BookmarkClient own = bookmarks.ofFollower(path);
       if (!name.equals(givenName()) && own.read().note() == null) {
         throw usage(
@@ -220,7 +220,7 @@ public final class WriteCommand extends TablesAction {
   private Sender saveInPieces(Spool input, @Nullable Path path) throws IOException {
     Path regular = path != null && isNamedFile(path) ? path : null;
     try (Origins origins = cluster.connect()) {
-      Bookmarks bookmarks = bookmarks(origins, sender(origins), givenName());
+      LoadBookmarks bookmarks = bookmarks(origins, sender(origins), givenName());
       return givenName().isEmpty()
           ? UnnamedLoad.save(input, bookmarks, choice(), this::progress)
           : new NamedLoad(input, regular, bookmarks, choice(), this::progress).save();
@@ -303,9 +303,9 @@ public final class WriteCommand extends TablesAction {
     return follow ? sender.waitingWhileRestricted() : sender;
   }
 
-  private Bookmarks bookmarks(Origins origins, WriteSender sender, String under) {
+  private LoadBookmarks bookmarks(Origins origins, WriteSender sender, String under) {
     Call earlier = Call.get(Bookmark.EARLIER_FOLLOWERS_PATH).retryFor(timeout());
-    return new Bookmarks(
+    return new LoadBookmarks(
         under,
         each -> new BookmarkClient(sender, timeout(), each, erased, under),
         () ->

@@ -7,7 +7,7 @@ import io.tidemark.cli.Outcome;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
-import io.tidemark.core.NodeInfo;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.simkit.Ports;
 import java.nio.charset.StandardCharsets;

@@ -2,7 +2,7 @@ package io.tidemark.cli.accidents;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.NodeInfo;
+import io.tidemark.core.fleet.NodeInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +31,9 @@ final class LaterBuild {
   private static final String PROBE =
       """
       package io.tidemark.core;
+
+      import io.tidemark.core.codec.FieldReader;
+      import io.tidemark.core.codec.FieldWriter;
 
       public final class Later {
         private static final java.util.Set<String> SEEN = java.util.concurrent.ConcurrentHashMap.newKeySet();
@@ -66,7 +69,7 @@ final class LaterBuild {
   static Path compile(Path dir) throws IOException {
     var build = new LaterBuild(Files.createDirectories(dir.resolve("sources")));
     build.files.add(Files.writeString(build.sources.resolve("Later.java"), PROBE).toString());
-    build.insert("core", "NodeInfo", "RELEASE = \"[^\"]*", "-later");
+    build.insert("core", "fleet/NodeInfo", "RELEASE = \"[^\"]*", "-later");
     build.addFields();
     build.addMessages();
     build.addFeature();
@@ -132,7 +135,7 @@ final class LaterBuild {
         "class CommandSender \\{",
         """
         public CompletableFuture<byte[]> greet() {
-          return raft.apply(new io.tidemark.core.Encoder().u8(Command.FORMAT).raw(io.tidemark.core.Later.message()).toBytes());
+          return raft.apply(new io.tidemark.core.codec.Encoder().u8(Command.FORMAT).raw(io.tidemark.core.Later.message()).toBytes());
         }
         """);
     insert(

@@ -138,7 +138,8 @@ final class NodeProcess implements AutoCloseable {
   /** Kills it. */
   @Override
   public void close() {
-    if (process != null) {
+    // onExit() goes by the id, which another process may have taken since this one ended.
+    if (process != null && process.isAlive()) {
       process.destroyForcibly().onExit().join();
     }
   }

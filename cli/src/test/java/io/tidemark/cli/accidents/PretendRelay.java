@@ -2,9 +2,9 @@ package io.tidemark.cli.accidents;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;

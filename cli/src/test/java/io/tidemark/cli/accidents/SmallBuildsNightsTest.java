@@ -8,7 +8,7 @@ import io.tidemark.cli.Outcome;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

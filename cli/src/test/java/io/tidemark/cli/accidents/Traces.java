@@ -1,6 +1,6 @@
 package io.tidemark.cli.accidents;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.simkit.Residue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -26,7 +26,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -158,9 +157,7 @@ class PublishCommandTest {
   @Test
   void whatAPublisherThatHangsUpHasSentGoesWithTheNextPublishOfOtherFiles() throws IOException {
     String before = versions();
-    var request =
-        new PublishRequest(
-            "gone", 0, null, null, List.of("t line"), null, Set.of(), false, false, false);
+    var request = PublishRequest.builder(0, List.of("t line")).id("gone").build();
     String upload;
     try (Reply reply =
         origin

@@ -1,9 +1,9 @@
 package io.tidemark.client.scan;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.store.DivergedException;
 import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;

@@ -1,8 +1,8 @@
 package io.tidemark.client.watch;
 
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
+import io.tidemark.core.row.Deadlines;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.tidemark.client.watch;
 
 import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Utf8;
+import io.tidemark.core.codec.Utf8;
 
 /** Which rows to {@linkplain Watch watch}, and how. Each method returns a changed copy. */
 public final class WatchOptions {

@@ -1,9 +1,9 @@
 package io.tidemark.client.watch;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowUnpacker;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.RowUnpacker;
 import io.tidemark.store.RowCopy;
 import io.tidemark.store.Tap;
 import io.tidemark.store.TapScan;

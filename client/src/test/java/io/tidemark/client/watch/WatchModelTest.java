@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Slice;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.RowEditor;
 import io.tidemark.simkit.Seed;
 import io.tidemark.store.Row;
 import io.tidemark.store.Stage;

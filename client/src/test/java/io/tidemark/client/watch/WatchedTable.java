@@ -1,11 +1,11 @@
 package io.tidemark.client.watch;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Slice;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Clock;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;

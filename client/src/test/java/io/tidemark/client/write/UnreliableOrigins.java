@@ -9,7 +9,7 @@ import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
-import io.tidemark.core.RowEditor;
+import io.tidemark.core.row.RowEditor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

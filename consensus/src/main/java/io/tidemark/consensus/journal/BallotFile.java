@@ -1,11 +1,11 @@
 package io.tidemark.consensus.journal;
 
 import io.tidemark.consensus.raft.Ballot;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

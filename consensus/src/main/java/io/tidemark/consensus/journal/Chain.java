@@ -1,11 +1,11 @@
 package io.tidemark.consensus.journal;
 
 import io.tidemark.consensus.raft.Ballot;
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
-import io.tidemark.consensus.raft.Write;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,7 +19,7 @@ final class Chain {
 
   private long commit = -1;
 
-  void add(Write.OfEntries frame) {
+  void add(DiskWrite.OfEntries frame) {
     if (has(frame.previous())) {
       entries.subList((int) (frame.previous().index() - base.index()), entries.size()).clear();
     } else {

@@ -1,11 +1,11 @@
 package io.tidemark.consensus.journal;
 
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
-import io.tidemark.consensus.raft.Write;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param start its position
  * @param end the position after it
  */
-record Frame(Write.OfEntries content, int start, int end) {
+record Frame(DiskWrite.OfEntries content, int start, int end) {
   private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
-  static Encoder body(Write.OfEntries content) {
+  static Encoder body(DiskWrite.OfEntries content) {
     int room = 96 + content.entries().stream().mapToInt(entry -> entry.bytes().length + 32).sum();
     var out = new Encoder(room).length(HEADER_BYTES);
     Positional.beginFields(out)
@@ -31,8 +31,8 @@ record Frame(Write.OfEntries content, int start, int end) {
     return out;
   }
 
-  private static Write.OfEntries read(FieldReader in) {
-    return new Write.OfEntries(
+  private static DiskWrite.OfEntries read(FieldReader in) {
+    return new DiskWrite.OfEntries(
         in.message(1, EntryId::read), in.messages(2, LogEntry::read), in.uint(3, -1));
   }
 

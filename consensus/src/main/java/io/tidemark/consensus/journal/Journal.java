@@ -1,15 +1,15 @@
 package io.tidemark.consensus.journal;
 
 import io.tidemark.consensus.raft.Ballot;
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
-import io.tidemark.consensus.raft.Write;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.core.io.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -79,7 +79,7 @@ public final class Journal implements Closeable {
         }
         EntryId last = entries.get(to - 1).idAt(state.base().index() + to);
         journal.segments.append(
-            new Write.OfEntries(
+            new DiskWrite.OfEntries(
                 previous, entries.subList(from, to), Math.min(state.commit(), last.index())));
         previous = last;
       }
@@ -194,14 +194,14 @@ public final class Journal implements Closeable {
   }
 
   /** After a failure any part of it may be on disk, and nothing earlier is harmed. */
-  public void write(Write write) throws IOException {
+  public void write(DiskWrite write) throws IOException {
     switch (write) {
-      case Write.OfBallot next -> {
+      case DiskWrite.OfBallot next -> {
         confirm();
         save(next.ballot());
       }
-      case Write.OfEntries next -> segments.append(next);
-      case Write.OfSnapshot next -> {
+      case DiskWrite.OfEntries next -> segments.append(next);
+      case DiskWrite.OfSnapshot next -> {
         save(next.snapshot());
         segments.purge(next.purgeThrough());
       }

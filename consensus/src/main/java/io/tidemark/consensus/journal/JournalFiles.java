@@ -1,7 +1,7 @@
 package io.tidemark.consensus.journal;
 
-import io.tidemark.consensus.raft.Write;
-import io.tidemark.core.Encoder;
+import io.tidemark.consensus.raft.DiskWrite;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.Arrays;
@@ -102,7 +102,7 @@ final class JournalFiles {
   }
 
   /** After a failure the next frame takes the same place. */
-  void append(Write.OfEntries content) throws IOException {
+  void append(DiskWrite.OfEntries content) throws IOException {
     Encoder frame = Frame.body(content);
     if (position > 0 && (ending || position > segmentBytes - frame.length())) {
       ending = false;

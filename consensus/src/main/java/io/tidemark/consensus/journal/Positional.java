@@ -1,15 +1,15 @@
 package io.tidemark.consensus.journal;
 
 import io.tidemark.consensus.raft.Ballot;
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.consensus.raft.Snapshot;
-import io.tidemark.consensus.raft.Write;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.Rope;
 import java.util.function.Function;
 
 /**
@@ -48,8 +48,8 @@ final class Positional {
         new Ballot(in.optional(Decoder::uuid), in.varint(), in.optional(Decoder::string)));
   }
 
-  static Write.OfEntries frame(Decoder in) {
-    return new Write.OfEntries(
+  static DiskWrite.OfEntries frame(Decoder in) {
+    return new DiskWrite.OfEntries(
         id(in), in.list(each -> new LogEntry(each.varint(), each.bytes())), -1);
   }
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 final class Contacts {
   private final String self;
-  private final Log log;
+  private final RaftLog log;
   private final Map<String, String> readdress;
 
   /** Those that have introduced themselves, whose sets may be on a branch that this log lacks. */
@@ -27,7 +27,7 @@ final class Contacts {
   private List<String> peers = List.of();
   private Map<String, String> addresses = Map.of();
 
-  Contacts(String self, Log log, Map<String, String> readdress) {
+  Contacts(String self, RaftLog log, Map<String, String> readdress) {
     this.self = self;
     this.log = log;
     this.readdress = readdress;

@@ -1,9 +1,9 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 
 /**
  * An entry's name. A log is as good as its last entry, compared by term and then index. The first

@@ -296,7 +296,7 @@ final class FailureDetector {
       if (isStranger(member)) {
         return "it belongs to another cluster";
       }
-      return time.now() < GONE ? null : Status.SILENT;
+      return time.now() < GONE ? null : RaftStatus.SILENT;
     }
     PeerWatch watch = chart(member).watch;
     String stated = watch == null ? ownTrouble() : watch.pulse().trouble();

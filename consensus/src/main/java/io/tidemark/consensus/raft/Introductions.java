@@ -39,7 +39,7 @@ final class Introductions {
       return;
     }
     dueAt = self.time.now() + EVERY;
-    History history = History.of(self.log, self.storage.committed());
+    CommittedTail history = CommittedTail.of(self.log, self.storage.committed());
     var introduction = new Introduction(logId, members, self.hasCommittedMembers(), history);
     for (String name : self.contacts.addresses().keySet()) {
       if (members.removed().containsKey(name)

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Leads one term. Its own disk is one among the others: any majority of them commits. */
-final class Leader implements Role {
+final class Leader implements RaftRole {
   static final long MIN_QUORUM_WAIT = 500 * MS;
   private static final long HAND_OVER_WITHIN = 400 * MS;
   private static final long HEIR_STANDS_WITHIN = 30 * MS;
@@ -22,7 +22,7 @@ final class Leader implements Role {
 
   private final Self self;
   private final FailureDetector health;
-  private final Log log;
+  private final RaftLog log;
   private final Map<String, Progress> followers = new TreeMap<>();
 
   /** The index of this term's first entry, which is empty. */

@@ -1,7 +1,7 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Majority;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

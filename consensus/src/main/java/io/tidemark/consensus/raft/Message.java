@@ -1,6 +1,6 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -54,7 +54,7 @@ public sealed interface Message {
    *
    * @param history the sender's
    */
-  record Introduction(UUID logId, Members members, boolean committed, History history)
+  record Introduction(UUID logId, Members members, boolean committed, CommittedTail history)
       implements Message {}
 
   /**
@@ -121,7 +121,7 @@ public sealed interface Message {
    */
   record Ack(long term, long round, long matched, long synced) implements InTerm, InLine {}
 
-  /** Asks a member that does not lead for the entries that follow one: see {@link Salvage}. */
+  /** Asks a member that does not lead for the entries that follow one: see {@link LogSalvage}. */
   record Fetch(long term, EntryId after) implements InTerm {}
 
   /** Entries after {@code previous}, from a log that ends in {@code last}. */

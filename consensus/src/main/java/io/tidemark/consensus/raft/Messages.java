@@ -1,8 +1,8 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.Rope;
 import org.jspecify.annotations.Nullable;
 
 /** The messages' encoding. Kinds are numbered among the fields of the {@link Envelope}. */
@@ -181,7 +181,10 @@ final class Messages {
               in.messages(5, LogEntry::read));
       case 20 ->
           new Message.Introduction(
-              in.uuid(1), in.message(2, Members::read), in.bool(3), in.message(4, History::read));
+              in.uuid(1),
+              in.message(2, Members::read),
+              in.bool(3),
+              in.message(4, CommittedTail::read));
       default -> null;
     };
   }

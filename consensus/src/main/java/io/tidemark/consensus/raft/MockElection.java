@@ -54,7 +54,7 @@ public final class MockElection {
 
   private void settle(Raft member, long clock) {
     member.flush();
-    for (Write write; (write = member.nextWrite()) != null; ) {
+    for (DiskWrite write; (write = member.nextWrite()) != null; ) {
       member.onSynced(clock, write);
       member.flush();
     }

@@ -1,7 +1,7 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 
 /**
@@ -44,7 +44,7 @@ public record Outline(EntryId last, EntryId committed, EntryId anchor, List<Samp
     }
   }
 
-  Fit fitOf(Log log) {
+  Fit fitOf(RaftLog log) {
     if (samples.stream().anyMatch(log::contradicts)) {
       return Fit.CONTRADICTS;
     }

@@ -8,7 +8,7 @@ import io.tidemark.consensus.raft.Message.Commit;
 import io.tidemark.consensus.raft.Message.Heartbeat;
 import io.tidemark.consensus.raft.Message.Piece;
 import io.tidemark.consensus.raft.Message.Reject;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import java.util.List;
 
 /**
@@ -25,7 +25,7 @@ final class Progress {
 
   final String peer;
   private final Self self;
-  private final Log log;
+  private final RaftLog log;
 
   /** The last entry that has been sent. */
   private EntryId sent;

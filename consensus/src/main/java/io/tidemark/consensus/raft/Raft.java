@@ -16,7 +16,7 @@ import io.tidemark.consensus.raft.Message.Reject;
 import io.tidemark.consensus.raft.Message.Stale;
 import io.tidemark.consensus.raft.Message.TakeOver;
 import io.tidemark.consensus.raft.Message.Vote;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -51,9 +51,9 @@ public final class Raft {
   private final SafeStart start;
   private final FailureDetector health;
   private final Election election;
-  private final Salvage salvage;
+  private final LogSalvage salvage;
   private final Introductions introductions;
-  private @Nullable Role role;
+  private @Nullable RaftRole role;
   private long applied = -1;
 
   /** Of the last leader that turned out to be of another history. */
@@ -68,7 +68,7 @@ public final class Raft {
     start = new SafeStart(self);
     health = new FailureDetector(self);
     election = new Election(self, start, health);
-    salvage = new Salvage(self);
+    salvage = new LogSalvage(self);
     introductions = new Introductions(self, start, health);
   }
 
@@ -87,7 +87,7 @@ public final class Raft {
       } else if (pulsed) {
         leader.heartbeat();
       }
-    } else if (role instanceof Follower follower) {
+    } else if (role instanceof RaftFollower follower) {
       unlessForked(follower, follower::tick);
     } else if (pulsed && lastKept != null) {
       self.peers().forEach(this::sayWhatWasKept);
@@ -102,7 +102,7 @@ public final class Raft {
 
   /** In how many nanoseconds it will give up its leader, if that comes before the next tick. */
   public OptionalLong patienceLeft() {
-    long left = role instanceof Follower follower ? follower.patienceLeft() : -1;
+    long left = role instanceof RaftFollower follower ? follower.patienceLeft() : -1;
     return left >= 0 && left < Time.TICK ? OptionalLong.of(left + 1) : OptionalLong.empty();
   }
 
@@ -158,11 +158,12 @@ public final class Raft {
   }
 
   private boolean isLed() {
-    return role instanceof Leader || (role instanceof Follower follower && follower.trustsLeader());
+    return role instanceof Leader
+        || (role instanceof RaftFollower follower && follower.trustsLeader());
   }
 
   private boolean leaderLives() {
-    return role instanceof Follower follower && !follower.isSilent();
+    return role instanceof RaftFollower follower && !follower.isSilent();
   }
 
   private void stand() {
@@ -208,7 +209,7 @@ public final class Raft {
   /** Takes a sign that the peer's process has ended. It need not be true. */
   public void onNoticeOfDeath(long clock, String peer) {
     self.time.advance(clock);
-    if (role instanceof Follower follower && follower.leader.equals(peer)) {
+    if (role instanceof RaftFollower follower && follower.leader.equals(peer)) {
       follower.onNoticeOfDeath();
     }
   }
@@ -245,7 +246,7 @@ public final class Raft {
       self.send(from, new Stale(self.term()));
     } else if (!isLed()
         && election.onPreVote(from, ask, leaderLives())
-        && role instanceof Follower follower) {
+        && role instanceof RaftFollower follower) {
       follower.standStill();
     }
   }
@@ -295,7 +296,7 @@ public final class Raft {
           leader.follower(from).ifPresent(follower -> follower.onAck(ack));
       case Reject reject when role instanceof Leader leader ->
           leader.follower(from).ifPresent(follower -> follower.onReject(reject));
-      case Stale _ when role instanceof Follower follower && follower.leader.equals(from) ->
+      case Stale _ when role instanceof RaftFollower follower && follower.leader.equals(from) ->
           follower.onSignOfLife();
       case Ack _, Reject _, Stale _ -> {}
     }
@@ -306,10 +307,11 @@ public final class Raft {
       start.suspectFork();
       return;
     }
-    if (role == null || (role instanceof Follower old && old.epoch != epoch && old.isSilent())) {
-      assume(new Follower(self, health, from, epoch));
+    if (role == null
+        || (role instanceof RaftFollower old && old.epoch != epoch && old.isSilent())) {
+      assume(new RaftFollower(self, health, from, epoch));
     }
-    if (!(role instanceof Follower follower) || follower.epoch != epoch) {
+    if (!(role instanceof RaftFollower follower) || follower.epoch != epoch) {
       // Only two histories can have two leaders in one term.
       start.suspectFork();
       return;
@@ -325,7 +327,7 @@ public final class Raft {
   }
 
   /** Being a leader proves nothing, as one may have run on while the others went back. */
-  private void unlessForked(Follower follower, Runnable following) {
+  private void unlessForked(RaftFollower follower, Runnable following) {
     try {
       following.run();
     } catch (ForkException _) {
@@ -349,7 +351,7 @@ public final class Raft {
     return start.isOutdated();
   }
 
-  private void assume(Role next) {
+  private void assume(RaftRole next) {
     role = next;
     lastKept = null;
     election.onLed();
@@ -438,16 +440,16 @@ public final class Raft {
   }
 
   /** The next write to begin. Its end must be reported. */
-  public @Nullable Write nextWrite() {
+  public @Nullable DiskWrite nextWrite() {
     return start.isDone() ? self.storage.nextWrite() : null;
   }
 
-  public void onSynced(long clock, Write write) {
+  public void onSynced(long clock, DiskWrite write) {
     self.time.advance(clock);
     self.storage.onSynced(write);
   }
 
-  public void onFailed(long clock, Write write, String reason) {
+  public void onFailed(long clock, DiskWrite write, String reason) {
     self.time.advance(clock);
     self.storage.onFailed(write, reason);
   }
@@ -512,11 +514,11 @@ public final class Raft {
     return switch (role) {
       case null -> null;
       case Leader _ -> self.name;
-      case Follower follower -> follower.isGone() ? null : follower.leader;
+      case RaftFollower follower -> follower.isGone() ? null : follower.leader;
     };
   }
 
-  public Status status() {
+  public RaftStatus status() {
     var sick = new TreeMap<String, String>();
     for (String member : self.contacts.newest().names()) {
       String trouble = health.trouble(member);
@@ -524,7 +526,7 @@ public final class Raft {
         sick.put(member, trouble);
       }
     }
-    return new Status(
+    return new RaftStatus(
         logId(),
         isStarted(),
         term(),

@@ -44,7 +44,7 @@ final class SafeStart {
   private static final long SUSPICION_LASTS = 2 * GRACE;
 
   private final Self self;
-  private final Answers answers;
+  private final PeerAnswers answers;
   private final Map<String, Long> lives = new HashMap<>();
   private boolean started;
   private boolean startedOver;
@@ -59,7 +59,7 @@ final class SafeStart {
 
   SafeStart(Self self) {
     this.self = self;
-    this.answers = new Answers(self);
+    this.answers = new PeerAnswers(self);
     this.nonce = self.random.nextLong();
     if (self.isEmpty()) {
       // Or a cluster that lost every log would begin a new history under the old id.
@@ -300,7 +300,7 @@ final class SafeStart {
   /** The peers that keep this member from starting. */
   String awaited(FailureDetector health) {
     if (self.peers().isEmpty()) {
-      return self.members().counts(self.name) ? "a word from any peer" : Status.TO_BE_ADDED;
+      return self.members().counts(self.name) ? "a word from any peer" : RaftStatus.TO_BE_ADDED;
     }
     Set<String> forked = answers.forked();
     if (!forked.isEmpty()) {

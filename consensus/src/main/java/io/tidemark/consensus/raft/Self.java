@@ -18,7 +18,7 @@ final class Self {
   final Time time;
   final RandomGenerator random;
   final Storage storage;
-  final Log log;
+  final RaftLog log;
 
   /** Tells this process from all others. */
   final long life;

@@ -34,7 +34,7 @@ final class Storage {
     @Nullable String failure;
   }
 
-  final Log log;
+  final RaftLog log;
   private final Time time;
   private final Sizes sizes;
   private final Output out;
@@ -74,7 +74,7 @@ final class Storage {
   private long slowFor;
 
   Storage(Stored stored, Settings settings, Time time, Output out) {
-    this.log = new Log(stored, settings.founders());
+    this.log = new RaftLog(stored, settings.founders());
     this.committed = stored.commit();
     this.time = time;
     this.sizes = settings.sizes();
@@ -151,10 +151,10 @@ final class Storage {
   /**
    * The ballot goes first, and by itself: it needs no room, so a full disk does not stop a vote.
    */
-  @Nullable Write nextWrite() {
+  @Nullable DiskWrite nextWrite() {
     if (!ballots.busy && !entries.busy) {
       if (!isBallotSynced()) {
-        return begin(ballots, 0) ? new Write.OfBallot(ballot) : null;
+        return begin(ballots, 0) ? new DiskWrite.OfBallot(ballot) : null;
       }
       boolean differs = synced < log.lastIndex() || holdsForgotten;
       if (differs && synced >= log.base().index() && isDue(entries)) {
@@ -162,12 +162,12 @@ final class Storage {
         List<LogEntry> next = log.after(synced, sizes.segmentBytes());
         writingThrough = synced + next.size();
         begin(entries, log.bytes(synced, writingThrough));
-        return new Write.OfEntries(log.id(synced), next, Math.min(committed, writingThrough));
+        return new DiskWrite.OfEntries(log.id(synced), next, Math.min(committed, writingThrough));
       }
     }
     if (savedSnapshot < snapshot.last().index() && isBallotSynced() && isDue(snapshots)) {
       snapshots.busy = true;
-      return new Write.OfSnapshot(snapshot, savedSnapshot);
+      return new DiskWrite.OfSnapshot(snapshot, savedSnapshot);
     }
     return null;
   }
@@ -186,15 +186,15 @@ final class Storage {
     return true;
   }
 
-  void onSynced(Write write) {
+  void onSynced(DiskWrite write) {
     end(write, null);
     switch (write) {
-      case Write.OfBallot saved -> savedBallot = saved.ballot();
-      case Write.OfEntries _ -> {
+      case DiskWrite.OfBallot saved -> savedBallot = saved.ballot();
+      case DiskWrite.OfEntries _ -> {
         synced = Math.max(synced, writingThrough);
         holdsForgotten &= !replacingForgotten;
       }
-      case Write.OfSnapshot saved -> {
+      case DiskWrite.OfSnapshot saved -> {
         savedSnapshot = saved.snapshot().last().index();
         if (synced < savedSnapshot) {
           out.note(Event.SNAPSHOT_PASSED_THE_JOURNAL);
@@ -205,17 +205,17 @@ final class Storage {
   }
 
   /** Any part of it may be on disk. It is written again from memory, never just synced again. */
-  void onFailed(Write write, String reason) {
+  void onFailed(DiskWrite write, String reason) {
     out.note(Event.WRITE_FAILED);
     end(write, reason).retryAt = time.now() + RETRY;
   }
 
-  private Lane end(Write write, @Nullable String failure) {
+  private Lane end(DiskWrite write, @Nullable String failure) {
     Lane lane =
         switch (write) {
-          case Write.OfBallot _ -> ballots;
-          case Write.OfEntries _ -> entries;
-          case Write.OfSnapshot _ -> snapshots;
+          case DiskWrite.OfBallot _ -> ballots;
+          case DiskWrite.OfEntries _ -> entries;
+          case DiskWrite.OfSnapshot _ -> snapshots;
         };
     lane.busy = false;
     lane.failure = failure;
@@ -244,7 +244,7 @@ final class Storage {
     }
     boolean busy = ballots.busy || entries.busy;
     if (busy && time.since(promptUntil) > SLOW_FOR) {
-      return Status.HUNG_DISK;
+      return RaftStatus.HUNG_DISK;
     }
     boolean overdue = busy && time.now() > promptUntil;
     return (overdue ? slowForNow() : slowFor) > SLOW_FOR ? "its disk is slow" : null;

@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.consensus.FaultyDisk;
 import io.tidemark.consensus.raft.Ballot;
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Sizes;
 import io.tidemark.consensus.raft.Snapshot;
 import io.tidemark.consensus.raft.Stored;
-import io.tidemark.consensus.raft.Write;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Rope;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.simkit.SimDisk;
 import io.tidemark.simkit.SimHost;
@@ -36,7 +36,7 @@ class JournalTest {
       new Settings("a", List.of("a", "b", "c"), Set.of(), SIZES);
   private static final UUID ID = new UUID(1, 2);
 
-  private static final List<Write> HISTORY =
+  private static final List<DiskWrite> HISTORY =
       List.of(
           ballot(1),
           entries(0, -1, 1, 3),
@@ -58,12 +58,13 @@ class JournalTest {
     return new Simulation(seed).host("a");
   }
 
-  private static Write ballot(long term) {
-    return new Write.OfBallot(new Ballot(ID, term, "a"));
+  private static DiskWrite ballot(long term) {
+    return new DiskWrite.OfBallot(new Ballot(ID, term, "a"));
   }
 
-  private static Write.OfEntries entries(long previousTerm, long previous, long term, int count) {
-    return new Write.OfEntries(
+  private static DiskWrite.OfEntries entries(
+      long previousTerm, long previous, long term, int count) {
+    return new DiskWrite.OfEntries(
         new EntryId(previousTerm, previous),
         IntStream.range(0, count)
             .mapToObj(i -> new LogEntry(term, new byte[] {1, 2, 3, 4, (byte) i}))
@@ -71,14 +72,15 @@ class JournalTest {
         -1);
   }
 
-  private static Write snapshot(long term, long index, long purgeThrough) {
-    return new Write.OfSnapshot(
+  private static DiskWrite snapshot(long term, long index, long purgeThrough) {
+    return new DiskWrite.OfSnapshot(
         new Snapshot(new EntryId(term, index), Rope.of(new byte[] {9})), purgeThrough);
   }
 
-  private static void write(Disk disk, Settings settings, List<Write> writes) throws IOException {
+  private static void write(Disk disk, Settings settings, List<DiskWrite> writes)
+      throws IOException {
     try (Journal journal = Journal.open(disk, settings, 5).journal()) {
-      for (Write write : writes) {
+      for (DiskWrite write : writes) {
         journal.write(write);
         journal.prepareSpare();
       }

@@ -2,9 +2,9 @@ package io.tidemark.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -337,8 +337,8 @@ class AbandonedHistoryScriptsTest {
 
   @Test
   void aJournalWithoutEpochsIsToldFromAnotherOfTheSameTerms() {
-    Log ours = logWithoutEpochs((byte) 1);
-    Log theirs = logWithoutEpochs((byte) 2);
+    RaftLog ours = logWithoutEpochs((byte) 1);
+    RaftLog theirs = logWithoutEpochs((byte) 2);
     var committed = new Outline(theirs.last(), theirs.last(), theirs.anchor(), theirs.samples());
     assertThat(committed.fitOf(ours)).isEqualTo(Outline.Fit.CONTRADICTS);
     assertThat(committed.fitOf(logWithoutEpochs((byte) 2))).isEqualTo(Outline.Fit.HOLDS);
@@ -358,8 +358,8 @@ class AbandonedHistoryScriptsTest {
         .startsWith("c (its log is of another history");
   }
 
-  private static Log logWithoutEpochs(byte write) {
-    var log = new Log(Stored.EMPTY, Members.NONE);
+  private static RaftLog logWithoutEpochs(byte write) {
+    var log = new RaftLog(Stored.EMPTY, Members.NONE);
     log.append(new LogEntry(1, new byte[] {write}));
     return log;
   }

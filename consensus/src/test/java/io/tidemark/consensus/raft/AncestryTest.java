@@ -9,9 +9,11 @@ class AncestryTest {
   @Test
   void anEntryFromBeforeTheOldestRememberedLeaderIsNotTakenForOneOfThisHistory() {
     var full =
-        new Ancestry(
-            LongStream.rangeClosed(1, Ancestry.MAX_LEADERS).mapToObj(AncestryTest::first).toList());
-    Ancestry later = full.with(first(Ancestry.MAX_LEADERS + 1));
+        new TermHistory(
+            LongStream.rangeClosed(1, TermHistory.MAX_LEADERS)
+                .mapToObj(AncestryTest::first)
+                .toList());
+    TermHistory later = full.with(first(TermHistory.MAX_LEADERS + 1));
 
     assertThat(later.includes(new EntryId(1, 777, 15))).isFalse();
     assertThat(later.includes(first(2))).isTrue();

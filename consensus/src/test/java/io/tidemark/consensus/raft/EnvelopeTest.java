@@ -2,9 +2,9 @@ package io.tidemark.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.simkit.Seed;
 import java.util.ArrayList;
 import java.util.List;

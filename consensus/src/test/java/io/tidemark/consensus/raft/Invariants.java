@@ -103,7 +103,7 @@ final class Invariants {
       return;
     }
     Self self = site.raft.self();
-    Log log = self.log;
+    RaftLog log = self.log;
     require(self.term() >= site.seenTerm, "no term goes back", site);
     site.seenTerm = self.term();
     if (self.commit() >= 0) {
@@ -150,13 +150,13 @@ final class Invariants {
     return self.storage.ballot().vote() == null;
   }
 
-  private static boolean holds(Log log, EntryId committed) {
+  private static boolean holds(RaftLog log, EntryId committed) {
     return committed.index() < log.base().index() || log.has(committed);
   }
 
   /** Or it could be elected, and replace that entry. */
   private void noBetterLogLacksACommit(Site site) {
-    Log log = site.raft.self().log;
+    RaftLog log = site.raft.self().log;
     EntryId newest = committed(commit());
     require(
         log.last().isBelow(newest) || holds(log, newest),
@@ -164,7 +164,7 @@ final class Invariants {
         site);
   }
 
-  private void logsMatch(Site site, Log log) {
+  private void logsMatch(Site site, RaftLog log) {
     long from = log.has(site.seenLast) ? site.seenLast.index() : log.base().index();
     for (long index = from + 1; index <= log.lastIndex(); index++) {
       var entry = new Made(log.id(index - 1), log.entry(index).bytes());
@@ -188,7 +188,7 @@ final class Invariants {
   }
 
   private void commitsAgree(Site site, Self self) {
-    Log log = self.log;
+    RaftLog log = self.log;
     require(self.commit() <= log.lastIndex(), "a member holds what it has committed", site);
     if (self.commit() <= commit()) {
       require(holds(log, committed(self.commit())), "a committed entry never changes", site);
@@ -237,7 +237,7 @@ final class Invariants {
           "a vote is on disk before it is cast",
           site);
     } else if (message instanceof Message.Ack ack && !site.foreign && ack.synced() > commit()) {
-      Log log = site.raft.self().log;
+      RaftLog log = site.raft.self().log;
       require(ack.term() >= ballot.term(), "nothing is acknowledged after a later promise", site);
       require(
           ack.synced() <= log.lastIndex() && site.synced.holds(log.id(ack.synced())),

@@ -28,7 +28,7 @@ class PlantedFaultsNightsTest {
     return List.of(
         new Plant("Ratis: an append that starts like an earlier one is acknowledged whole")
             .edit(
-                "raft/Follower",
+                "raft/RaftFollower",
                 TAKES_ENTRIES,
                 """
                 long index = previous.index();
@@ -43,7 +43,7 @@ class PlantedFaultsNightsTest {
                 """),
         new Plant("Ratis: entries that are sent again are acknowledged from memory")
             .edit(
-                "raft/Follower",
+                "raft/RaftFollower",
                 TAKES_ENTRIES,
                 """
                 long end = previous.index() + append.entries().size();
@@ -53,12 +53,14 @@ class PlantedFaultsNightsTest {
                 $0
                 """),
         new Plant("Ratis: a vote comes between checking an append and storing it")
-            .edit("raft/Follower", "final String leader;", "$0 long term;")
-            .edit("raft/Follower", "this.leader = leader;", "$0 this.term = self.term();")
-            .edit("raft/Follower", "new Ack(self.term(),", "new Ack(term,")
-            .edit("raft/Raft", "private long applied = -1;", "$0 Follower checked;")
+            .edit("raft/RaftFollower", "final String leader;", "$0 long term;")
+            .edit("raft/RaftFollower", "this.leader = leader;", "$0 this.term = self.term();")
+            .edit("raft/RaftFollower", "new Ack(self.term(),", "new Ack(term,")
+            .edit("raft/Raft", "private long applied = -1;", "$0 RaftFollower checked;")
             .edit(
-                "raft/Raft", "role = next;", "$0 checked = next instanceof Follower f ? f : null;")
+                "raft/Raft",
+                "role = next;",
+                "$0 checked = next instanceof RaftFollower f ? f : null;")
             .edit(
                 "raft/Raft",
                 "if (message.term() < self.term()) {",
@@ -93,7 +95,7 @@ class PlantedFaultsNightsTest {
             .edit("raft/Storage", "writingThrough = Math.min(writingThrough, index);", ""),
         new Plant("a follower commits entries that it has not matched")
             .edit(
-                "raft/Follower",
+                "raft/RaftFollower",
                 "Math.min(leaderCommit, matched)",
                 "Math.min(leaderCommit, log.lastIndex())"),
         new Plant("what a killed process wrote is trusted without a sync")
@@ -107,7 +109,7 @@ class PlantedFaultsNightsTest {
                 "Ballot.NOBODY",
                 "term == self.term() ? self.storage.ballot().vote() : null"),
         new Plant("an answer from another history counts")
-            .edit("raft/Answers", "isForked(peer) ? null : ofThisLog(peer)", "ofThisLog(peer)")
+            .edit("raft/PeerAnswers", "isForked(peer) ? null : ofThisLog(peer)", "ofThisLog(peer)")
             .edit("raft/SafeStart", "answers.showUndecidedFork(newest)", "false"),
         new Plant("one peer of another history outvotes a member")
             .edit(
@@ -121,7 +123,7 @@ class PlantedFaultsNightsTest {
         new Plant("a change begins before the last is committed")
             .edit("raft/Leader", "&& !now.joint() && self.hasCommittedMembers()", ""),
         new Plant("members outlast the entry that named them")
-            .edit("raft/Log", "members.tailMap(index, false).clear();", ""),
+            .edit("raft/RaftLog", "members.tailMap(index, false).clear();", ""),
         new Plant("promises from different rounds are counted together")
             .edit("raft/Leader", "followers.values().forEach(Progress::onNewRound);", "")
             .edit("raft/Self", "round++;", "")
@@ -148,7 +150,7 @@ class PlantedFaultsNightsTest {
     Class<?> scripts =
         new Plant("own voters")
             .edit(
-                "raft/Answers",
+                "raft/PeerAnswers",
                 "members = answer.members();",
                 "members = members.voters().isEmpty() ? answer.members() : members;")
             .load(MembersScriptsTest.class, folder);

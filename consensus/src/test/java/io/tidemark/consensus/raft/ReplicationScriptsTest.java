@@ -13,7 +13,7 @@ import io.tidemark.consensus.raft.Message.Heartbeat;
 import io.tidemark.consensus.raft.Message.Piece;
 import io.tidemark.consensus.raft.Message.Reject;
 import io.tidemark.consensus.raft.Message.TakeOver;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,7 +88,7 @@ class ReplicationScriptsTest {
   @Test
   void allThatGathersDuringOneSyncSharesTheNext() {
     var follower = new Solo(1).hear(B, append(1, -1, id(1, 0), 1));
-    Write first = follower.raft.nextWrite();
+    DiskWrite first = follower.raft.nextWrite();
     follower.hear(B, append(1, -1, id(1, 1), 1)).hear(B, append(1, -1, id(1, 2), 1));
     assertThat(follower.raft.nextWrite()).isNull();
     follower.finish(first);
@@ -153,7 +153,7 @@ class ReplicationScriptsTest {
   @Test
   void entriesThatAreSyncedAfterAVoteAreNotAcknowledgedToTheOldLeader() {
     var follower = new Solo(1).hear(B, append(1, -1, id(1, 0), 1));
-    Write underWay = follower.raft.nextWrite();
+    DiskWrite underWay = follower.raft.nextWrite();
     follower.said(Ack.class);
     follower.hear(C, new AskVote(2, 1, id(1, 1))).finish(underWay);
     assertThat(follower.sync().said(Message.class)).containsExactly(Solo.vote(2, 1));
@@ -162,7 +162,7 @@ class ReplicationScriptsTest {
   @Test
   void aSyncCountsForNothingThatWasReplacedAndPutBackMeanwhile() {
     var follower = new Solo(1).hear(B, append(1, -1, id(1, 0), 1, 1));
-    Write first = follower.raft.nextWrite();
+    DiskWrite first = follower.raft.nextWrite();
     follower.hear(C, append(2, -1, id(1, 0), 2)).hear(B, append(3, -1, id(1, 0), 1, 1, 3));
     follower.finish(first);
     follower.finish(follower.raft.nextWrite());

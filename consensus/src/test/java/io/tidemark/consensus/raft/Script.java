@@ -85,7 +85,7 @@ final class Script extends Cluster {
     }
   }
 
-  static Log log(Site site) {
+  static RaftLog log(Site site) {
     return site.raft.self().log;
   }
 }

@@ -2,7 +2,7 @@ package io.tidemark.consensus.raft;
 
 import io.tidemark.consensus.FaultyDisk;
 import io.tidemark.consensus.journal.Journal;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.simkit.SimHost;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -242,7 +242,7 @@ final class Site implements Output {
       }
       raft.flush();
       cluster.invariants.check(this);
-      for (Write write; (write = raft.nextWrite()) != null; ) {
+      for (DiskWrite write; (write = raft.nextWrite()) != null; ) {
         begin(write);
       }
       apply();
@@ -281,11 +281,11 @@ final class Site implements Output {
     start();
   }
 
-  private void begin(Write write) {
+  private void begin(DiskWrite write) {
     after(random.nextLong(syncMicros), () -> perform(write));
   }
 
-  private void perform(Write write) {
+  private void perform(DiskWrite write) {
     if (hangs) {
       hung.add(() -> perform(write));
       return;

@@ -1,6 +1,6 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -72,13 +72,13 @@ final class Solo implements Output {
 
   /** Finishes every write that is due. */
   Solo sync() {
-    for (Write write; (write = raft.nextWrite()) != null; ) {
+    for (DiskWrite write; (write = raft.nextWrite()) != null; ) {
       finish(write);
     }
     return this;
   }
 
-  void finish(Write write) {
+  void finish(DiskWrite write) {
     raft.onSynced(0, write);
     raft.flush();
   }
@@ -91,7 +91,7 @@ final class Solo implements Output {
   }
 
   long[] terms() {
-    Log log = raft.self().log;
+    RaftLog log = raft.self().log;
     return LongStream.rangeClosed(log.base().index() + 1, log.lastIndex())
         .map(index -> log.id(index).term())
         .toArray();

@@ -19,11 +19,11 @@ final class Synced {
     replace(stored.base(), stored.entries());
   }
 
-  void add(Write write) {
+  void add(DiskWrite write) {
     switch (write) {
-      case Write.OfBallot next -> ballot = next.ballot();
-      case Write.OfEntries next -> replace(next.previous(), next.entries());
-      case Write.OfSnapshot next -> {
+      case DiskWrite.OfBallot next -> ballot = next.ballot();
+      case DiskWrite.OfEntries next -> replace(next.previous(), next.entries());
+      case DiskWrite.OfSnapshot next -> {
         snapshot = next.snapshot().last().index();
         note(next.snapshot().header().members());
       }

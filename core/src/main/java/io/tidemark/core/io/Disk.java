@@ -1,10 +1,10 @@
 package io.tidemark.core.io;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Rope;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.Rope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;

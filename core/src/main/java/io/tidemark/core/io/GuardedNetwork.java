@@ -1,7 +1,7 @@
 package io.tidemark.core.io;
 
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Validity;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.fleet.Validity;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;

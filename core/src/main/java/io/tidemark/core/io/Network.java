@@ -1,6 +1,6 @@
 package io.tidemark.core.io;
 
-import io.tidemark.core.Validity;
+import io.tidemark.core.fleet.Validity;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.tidemark.core.io;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +33,8 @@ final class SharedConnection implements Link.Receiver {
   private static final int MAX_LINKS = 2 * TableName.MAX_TABLES;
   private static final Duration OPEN_WITHIN = Duration.ofSeconds(15);
   private static final long UNRESPONSIVE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long DELAY_VALID_NANOS = Duration.ofMillis(8).toNanos();
 
   // The fields of a message.
   private static final int LINK = 1;
@@ -63,6 +65,8 @@ final class SharedConnection implements Link.Receiver {
 
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final AtomicLong heldBytes = new AtomicLong();
+  private volatile long delayNanos;
+  private volatile long measureAtNanos = Long.MIN_VALUE;
   private Encoder pending = new Encoder();
   private long lastId;
   private @Nullable Long unansweredSinceNanos;
@@ -112,6 +116,22 @@ final class SharedConnection implements Link.Receiver {
 
   Link socket() {
     return socket;
+  }
+
+  /**
+   * The socket's, as it was when this was last asked. Every table asks, and one measurement serves
+   * them all. Safe on any thread.
+   */
+  long sendDelayNanos() {
+    if (env.clock().nanos() >= measureAtNanos) {
+      measureAtNanos = Long.MAX_VALUE;
+      env.loop()
+          .execute(() -> {
+            delayNanos = socket.sendDelayNanos();
+            measureAtNanos = env.clock().nanos() + DELAY_VALID_NANOS;
+          });
+    }
+    return delayNanos;
   }
 
   /** Counts memory that a link holds of what came from the peer. Safe on any thread. */

@@ -1,9 +1,9 @@
 package io.tidemark.core.io;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -44,7 +44,6 @@ final class TableLink implements Link {
   private volatile boolean open;
   private volatile boolean failed;
   private volatile boolean guest = true;
-  private volatile long delayNanos;
   private long id;
 
   // Under the lock.
@@ -315,13 +314,9 @@ final class TableLink implements Link {
     };
   }
 
-  /** The connection's, as it was when this was last asked. */
   @Override
   public long sendDelayNanos() {
-    if (open) {
-      carrier.execute(() -> delayNanos = connection().socket().sendDelayNanos());
-    }
-    return delayNanos;
+    return open ? connection().sendDelayNanos() : 0;
   }
 
   @Override

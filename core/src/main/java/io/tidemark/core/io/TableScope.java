@@ -1,7 +1,7 @@
 package io.tidemark.core.io;
 
 import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
+import io.tidemark.core.fleet.Validity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;

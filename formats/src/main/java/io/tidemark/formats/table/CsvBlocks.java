@@ -1,7 +1,7 @@
 package io.tidemark.formats.table;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Lines;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.tidemark.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.formats.DeadlineJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.RowBuilder;

@@ -2,8 +2,8 @@ package io.tidemark.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.RowBuilder;
 import java.util.Arrays;
 
@@ -154,7 +154,7 @@ final class ParquetBatch {
     int bits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
     prefetched = names.touch(first, count) + values.touch(first, count);
     boolean sorted = sortByOffset(first, count, bits);
-    tags.clear();
+    tags.clear().allowRepeatedIds();
     for (int i = 0; i < count; i++) {
       int cell = first + (sorted ? order[i] & ((1 << bits) - 1) : i);
       names.addTo(tags, cell);

@@ -9,7 +9,7 @@ import dev.hardwood.internal.encoding.DeltaLengthByteArrayDecoder;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 

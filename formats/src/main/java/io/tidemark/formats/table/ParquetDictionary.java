@@ -1,6 +1,6 @@
 package io.tidemark.formats.table;
 
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.SchemaNode;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
 import java.util.List;

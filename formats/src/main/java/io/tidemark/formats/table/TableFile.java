@@ -106,7 +106,7 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
       var parts = new TreeSet<Path>();
       var folders = new ArrayList<Path>();
       if (Files.isDirectory(path)) {
-        TableFolders.walk(path, folders::add, parts::add);
+        JobFolders.walk(path, folders::add, parts::add);
       } else {
         parts.add(path);
       }
@@ -120,7 +120,7 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
         files.add(of(part, format));
       }
     }
-    TableFolders.checkAbove(entrances);
+    JobFolders.checkAbove(entrances);
     var seen = new HashSet<Path>();
     for (TableFile file : files) {
       if (!seen.add(file.path.toAbsolutePath().normalize())) {
@@ -133,7 +133,7 @@ public record TableFile(Path path, Format format, Packing packing, long bytes) {
   /** A folder and those in it that {@link #find} reads, with parts or without. */
   public static List<Path> folders(Path folder) throws IOException {
     var folders = new ArrayList<Path>();
-    TableFolders.walk(folder, folders::add, _ -> {});
+    JobFolders.walk(folder, folders::add, _ -> {});
     return folders;
   }
 

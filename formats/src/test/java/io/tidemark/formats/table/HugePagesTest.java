@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.reader.ParquetFileReader;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;

@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.formats.RowBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,11 +16,12 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Its files are written by lists.sql, beside them. */
+/** Its files are written by lists.sql and make.py, beside them. */
 class ListColumnsTest {
   private static Map<String, Tags> read(String file, Map<String, String> prefixes, boolean merges)
       throws IOException {
@@ -71,6 +72,12 @@ class ListColumnsTest {
       }
       assertThat(rows.get("u" + n)).as("row %d", n).isEqualTo(expected.build());
     }
+  }
+
+  @Test
+  void anIdThatAListRepeatsCountsOnce() throws IOException {
+    assertThat(read("repeated-ids", Map.of(), false).get("u"))
+        .isEqualTo(Tags.of(Map.of("ids:3", "", "ids:7", "", "names:a", "", "names:b", "")));
   }
 
   @ParameterizedTest

@@ -3,8 +3,8 @@ package io.tidemark.formats.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowBuilder;

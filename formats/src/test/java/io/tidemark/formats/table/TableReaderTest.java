@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import com.sun.management.ThreadMXBean;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
 import java.io.OutputStream;

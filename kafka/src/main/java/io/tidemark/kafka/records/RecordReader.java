@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;

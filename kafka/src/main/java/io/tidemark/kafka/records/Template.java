@@ -1,6 +1,6 @@
 package io.tidemark.kafka.records;
 
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.PackedFloats;
 import java.util.Base64;
@@ -53,9 +53,11 @@ interface Template {
         for (Fields one :
             entry.lists.isEmpty() ? List.of(fields) : fields.each(entry.lists.getFirst())) {
           JsonNode value = entry.value.fill(one);
-          if (!value.isNull()
-              && object.replace(text(entry.name, one, entry.source), value) != null) {
-            throw new FormatException("\"%s\" gives a name twice".formatted(entry.source));
+          JsonNode earlier =
+              value.isNull() ? null : object.replace(text(entry.name, one, entry.source), value);
+          if (earlier != null && !earlier.equals(value)) {
+            throw new FormatException(
+                "\"%s\" gives a name twice, with two values".formatted(entry.source));
           }
         }
       }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.TextFormat;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -41,7 +41,7 @@ class MappingTest {
         "{'op': 'put', 'key': 'k', 'tags': {'age': '${age}', 'seg:${ids:each}': '', 'v': '${v:floats}'}}";
     gives(
         mapping,
-        "{'age': 3, 'ids': [7, 'auto'], 'v': [0.1, -0.0, 2, 5.0E-4]}",
+        "{'age': 3, 'ids': [7, 'auto', 7], 'v': [0.1, -0.0, 2, 5.0E-4]}",
         "{'op': 'put', 'key': 'k', 'tags': {'age': 3, 'seg:7': '', 'seg:auto': '', 'v': {'base64': 'zczMPQAAAAAAAABAbxIDOg=='}}}");
     for (String none : List.of("[]", "null")) {
       gives(

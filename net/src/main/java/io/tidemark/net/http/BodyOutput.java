@@ -3,7 +3,7 @@ package io.tidemark.net.http;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -12,7 +12,7 @@ import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.ImmediateExecutor;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
+import io.tidemark.core.fleet.Validity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

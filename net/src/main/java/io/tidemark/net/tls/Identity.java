@@ -1,6 +1,6 @@
 package io.tidemark.net.tls;
 
-import io.tidemark.core.Validity;
+import io.tidemark.core.fleet.Validity;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;

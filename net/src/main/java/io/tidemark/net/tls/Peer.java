@@ -1,7 +1,7 @@
 package io.tidemark.net.tls;
 
 import io.tidemark.core.TableName;
-import io.tidemark.core.Validity;
+import io.tidemark.core.fleet.Validity;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;

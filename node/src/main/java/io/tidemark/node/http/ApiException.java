@@ -2,8 +2,8 @@ package io.tidemark.node.http;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.formats.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;

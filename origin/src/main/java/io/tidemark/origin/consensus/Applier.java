@@ -5,19 +5,19 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Point;
 import io.tidemark.core.Restriction;
-import io.tidemark.core.Rope;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Standing;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Rope;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.TakeoverStatus;
 import io.tidemark.origin.ledger.Activity;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.Feeds;
@@ -310,7 +310,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return ledger.followedFeedsPassed();
   }
 
-  synchronized List<Standing> standings() {
+  synchronized List<TakeoverStatus> standings() {
     return ledger.standings();
   }
 

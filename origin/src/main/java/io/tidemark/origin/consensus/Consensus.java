@@ -3,16 +3,16 @@ package io.tidemark.origin.consensus;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.write.Copy;
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.core.Cursors;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.SourcePast;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.ledger.Activity;
@@ -70,10 +70,10 @@ public final class Consensus {
   private final Replication replication;
   private final TableSlot.Opened opened;
   private final EntryBatcher proposer;
-  private final DiskRoom room;
+  private final DiskReserve room;
   private final WriterQueues queues;
   private final RateCaps caps;
-  private final Succession succession;
+  private final LeaderTransfer succession;
   private final Forwarder forwarder;
   private final Proofs proofs;
   private final Membership membership;
@@ -147,7 +147,7 @@ public final class Consensus {
             group.writeMemory);
     caps = new RateCaps(env.clock());
     succession =
-        new Succession(
+        new LeaderTransfer(
             options.self().name(), name -> isReady.test(name), applier::hasTable, applier::hasRoom);
     forwarder = group.forwarderOf(number, loops.heavy, this::lead);
     proofs =
@@ -376,10 +376,10 @@ public final class Consensus {
   }
 
   private CompletableFuture<byte[]> commit(Proposal proposal) {
-    if (Status.HUNG_DISK.equals(sickness()) && !caughtUp()) {
+    if (RaftStatus.HUNG_DISK.equals(sickness()) && !caughtUp()) {
       // Builds, exports and their polls all pass here, and would wait for the disk for ever.
       return CompletableFuture.failedFuture(
-          new IOException("this origin is out of service: " + Status.HUNG_DISK));
+          new IOException("this origin is out of service: " + RaftStatus.HUNG_DISK));
     }
     CompletableFuture<byte[]> answer =
         submit(proposal, RaftGroup.COMMAND_DEADLINE)
@@ -588,7 +588,7 @@ public final class Consensus {
   }
 
   /** Raft's own view. */
-  Status status() {
+  RaftStatus status() {
     return replication.status();
   }
 

@@ -2,10 +2,10 @@ package io.tidemark.origin.consensus;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tidemark.origin.consensus;
 
 import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.core.FieldReader;
+import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.origin.consensus.peers.PeerLinks;

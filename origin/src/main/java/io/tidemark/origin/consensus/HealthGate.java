@@ -1,6 +1,6 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.consensus.raft.Status;
+import io.tidemark.consensus.raft.RaftStatus;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -30,7 +30,7 @@ final class HealthGate {
     // If all are sick, callers have nowhere better to go.
     if (sickness == null || (sick.size() > 1 && sick.size() == members.getAsInt())) {
       restUntilNanos = Long.MIN_VALUE;
-    } else if (lastTickNanos < nowNanos - LATE_NANOS || sickness.equals(Status.HUNG_DISK)) {
+    } else if (lastTickNanos < nowNanos - LATE_NANOS || sickness.equals(RaftStatus.HUNG_DISK)) {
       restUntilNanos = nowNanos + REST_NANOS;
     }
     return nowNanos < restUntilNanos ? sickness : null;

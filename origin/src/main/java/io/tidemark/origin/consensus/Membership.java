@@ -3,7 +3,7 @@ package io.tidemark.origin.consensus;
 import io.tidemark.api.write.OriginUrls;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.consensus.raft.Status;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Loop;
@@ -105,7 +105,7 @@ public final class Membership {
   }
 
   /** Raft's own view, which is there before this origin is ready. */
-  public Status status() {
+  public RaftStatus status() {
     return raft.status();
   }
 

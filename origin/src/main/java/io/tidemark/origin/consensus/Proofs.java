@@ -1,7 +1,7 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.core.Standing;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.source.TakeoverStatus;
 import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Outcome;
@@ -90,7 +90,7 @@ public final class Proofs {
   }
 
   /** What a takeover would now bring of the followed cluster's sources. */
-  public List<Standing> standings() {
+  public List<TakeoverStatus> standings() {
     return applier.standings();
   }
 

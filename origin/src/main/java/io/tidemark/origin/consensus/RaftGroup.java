@@ -1,11 +1,11 @@
 package io.tidemark.origin.consensus;
 
 import io.tidemark.consensus.RaftDriver;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.HeapShare;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
@@ -13,7 +13,7 @@ import io.tidemark.origin.consensus.peers.PeerClocks;
 import io.tidemark.origin.consensus.peers.PeerLinks;
 import io.tidemark.origin.consensus.peers.PeerRequest;
 import io.tidemark.origin.consensus.peers.Router;
-import io.tidemark.origin.directory.TableCommand;
+import io.tidemark.origin.directory.DirectoryCommand;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.ledger.Outcome;
@@ -66,7 +66,7 @@ public final class RaftGroup {
   final MemberClocks clocks;
   final LeaderClock clock;
   final Replication replication;
-  final DiskRoom room;
+  final DiskReserve room;
   final WriteMemory writeMemory = new WriteMemory(HeapShare.heapBytes());
   final Membership membership;
 
@@ -107,7 +107,7 @@ public final class RaftGroup {
         new LeaderClock(
             env.clock(), () -> status().members().voters().size(), wallClocks::readings);
     replication = new Replication(env, journal, options, highWater, clock, new Changes());
-    room = new DiskRoom(env, journal, options.reserveBytes());
+    room = new DiskReserve(env, journal, options.reserveBytes());
     healthGate = new HealthGate(self(), () -> status().members().names().size());
     membership =
         new Membership(
@@ -128,7 +128,9 @@ public final class RaftGroup {
         .directoryProposer()
         .submit(
             proposal,
-            () -> clock.mayStep() && TableCommand.of(proposal) instanceof TableCommand.Ticketed);
+            () ->
+                clock.mayStep()
+                    && DirectoryCommand.of(proposal) instanceof DirectoryCommand.Ticketed);
   }
 
   private PeerLinks newLinks() {
@@ -152,7 +154,7 @@ public final class RaftGroup {
     return membership;
   }
 
-  private Status status() {
+  private RaftStatus status() {
     return replication.status();
   }
 
@@ -200,7 +202,7 @@ public final class RaftGroup {
   /**
    * Completes once {@link #directory} shows the command. A refusal is a {@link DeclinedException}.
    */
-  public CompletableFuture<?> change(TableCommand command) {
+  public CompletableFuture<?> change(DirectoryCommand command) {
     return forwarder
         .submit(command.toProposal(), COMMAND_DEADLINE)
         .thenCompose(outcome -> {
@@ -369,7 +371,7 @@ public final class RaftGroup {
       }
     });
     forwarder
-        .submit(new TableCommand.Beat(beat(List.of()), news).toProposal(), TICK_DEADLINE)
+        .submit(new DirectoryCommand.Beat(beat(List.of()), news).toProposal(), TICK_DEADLINE)
         .thenAccept(outcome -> {
           if (outcome instanceof Outcome.Refused) {
             env.loop().execute(stated::clear);

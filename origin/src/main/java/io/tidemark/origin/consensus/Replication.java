@@ -3,17 +3,17 @@ package io.tidemark.origin.consensus;
 import io.tidemark.consensus.Machine;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.core.Decoder;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.Features;
 import io.tidemark.core.HeapShare;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.directory.ClusterSnapshot;
+import io.tidemark.origin.directory.DirectoryCommand;
 import io.tidemark.origin.directory.EntryPiece;
 import io.tidemark.origin.directory.Reassembly;
-import io.tidemark.origin.directory.TableCommand;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.ledger.Entry;
@@ -60,7 +60,7 @@ final class Replication implements Machine {
   private Reassembly reassembly = new Reassembly();
   private volatile TableDirectory directory = TableDirectory.EMPTY;
   private EntryId applied = EntryId.NONE;
-  private volatile Status status;
+  private volatile RaftStatus status;
 
   /** The last term for which this member has set its clock. */
   private volatile long datedTerm = -1;
@@ -143,7 +143,7 @@ final class Replication implements Machine {
   }
 
   /** Safe on any thread. */
-  Status status() {
+  RaftStatus status() {
     return status;
   }
 
@@ -159,7 +159,7 @@ final class Replication implements Machine {
 
   /** The default table has the cluster's time, so no other is led before it. Safe on any thread. */
   boolean leads(long table) {
-    Status now = status;
+    RaftStatus now = status;
     TableSlot slot = table <= TableDefinition.DIRECTORY ? defaultSlot : slots.get(table);
     return datedTerm == now.term() && slot != null && slot.leads(now);
   }
@@ -257,9 +257,9 @@ final class Replication implements Machine {
     Entry entry = Decoder.whole(Reassembly.join(whole), Entry::decode);
     var outcomes = new ArrayList<Outcome>();
     for (Proposal proposal : entry.proposals()) {
-      TableCommand command = TableCommand.of(proposal);
+      DirectoryCommand command = DirectoryCommand.of(proposal);
       Outcome refusal = directory.refusal(command, entry.wallMillis());
-      if (command instanceof TableCommand.Beat(var beat, var digests)) {
+      if (command instanceof DirectoryCommand.Beat(var beat, var digests)) {
         slots.forEach((number, slot) -> slot.tick(id.point(), entry, beat, digests.get(number)));
       } else if (refusal == null) {
         lastChange = id.index();
@@ -345,8 +345,8 @@ final class Replication implements Machine {
   }
 
   @Override
-  public void onStatus(Status next) {
-    Status before = status;
+  public void onStatus(RaftStatus next) {
+    RaftStatus before = status;
     status = next;
     wasDown &= !next.started() || next.members().voters().size() < 2;
     if (self.equals(before.leader())
@@ -360,7 +360,7 @@ final class Replication implements Machine {
   }
 
   private void levelIfLeading() {
-    Status now = status;
+    RaftStatus now = status;
     if (now.leading()) {
       level(slots, now.term());
     }

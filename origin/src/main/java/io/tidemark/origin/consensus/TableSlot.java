@@ -1,11 +1,11 @@
 package io.tidemark.origin.consensus;
 
 import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.core.Decoder;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.Point;
-import io.tidemark.core.Rope;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Rope;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.origin.directory.EntryPiece;
 import io.tidemark.origin.directory.Reassembly;
 import io.tidemark.origin.ledger.Entry;
@@ -165,7 +165,7 @@ final class TableSlot {
   }
 
   /** Safe on any thread. */
-  boolean leads(Status status) {
+  boolean leads(RaftStatus status) {
     return status.leading() && levelTerm == status.term();
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Invitation;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.fleet.Invitation;
 
 /**
  * Which subscribers of another history are let in.

@@ -1,11 +1,11 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,15 +1,15 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.HeldState;
 import io.tidemark.core.Node;
 import io.tidemark.core.Restriction;
 import io.tidemark.core.TablePolicy;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.fleet.HeldState;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.ledger.Premises;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +111,7 @@ public sealed interface Command {
     }
   }
 
-  /** An operator opens adoption: see {@link io.tidemark.core.Invitation}. */
+  /** An operator opens adoption: see {@link io.tidemark.core.fleet.Invitation}. */
   record OpenAdoption(List<UUID> formerLogs, List<Long> formerEpochs, @Nullable HeldState restored)
       implements Command {
     /** For subscribers that are to give up whatever they have. */
@@ -157,7 +157,7 @@ public sealed interface Command {
         after.add(next);
       }
       if (after.size() > Restriction.MOST) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "too_many_blocks",
             "a table has at most %d blocks: unblock a writer, or freeze the table"
                 .formatted(Restriction.MOST));

@@ -21,7 +21,7 @@ public final class CommandSender {
 
   /**
    * Completes, with the head at that moment, once this origin's state shows the command's effect.
-   * Fails with a {@link RefusedException} if it is refused.
+   * Fails with a {@link NotAllowedException} if it is refused.
    */
   public CompletableFuture<Long> propose(Command command) {
     return raft.apply(command.toBytes())
@@ -29,7 +29,7 @@ public final class CommandSender {
         .thenApplyAsync(
             answer -> {
               if (!answer.refusal().isEmpty()) {
-                throw new RefusedException(answer.refusal(), answer.message());
+                throw new NotAllowedException(answer.refusal(), answer.message());
               }
               return answer.head();
             },

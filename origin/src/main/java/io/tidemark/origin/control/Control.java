@@ -2,15 +2,15 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Invitation;
 import io.tidemark.core.Point;
-import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.fleet.Invitation;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -64,7 +64,7 @@ public record Control(
   /**
    * The state after a command.
    *
-   * @throws RefusedException if the command is not allowed
+   * @throws NotAllowedException if the command is not allowed
    */
   Control apply(Command command, Context context) {
     long now = context.wallMillis();
@@ -150,7 +150,7 @@ public record Control(
         .filter(chain -> chain.canTake(link))
         .findFirst()
         .orElseThrow(() ->
-            new RefusedException(
+            new NotAllowedException(
                 "version_moved",
                 "version %d was stored afresh meanwhile: try again".formatted(link.base())))
         .plus(link);
@@ -161,7 +161,7 @@ public record Control(
     Predicate<Hold> carried = carrying(snapshot);
     if (!next.equals(releases)
         && (snapshot.position() < logAfter || holds.all().stream().noneMatch(carried))) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "hold_expired", "the new snapshot, or the log that it needs, was let go: try again");
     }
     return with(holds.without(carried)).with(next, nowMillis);
@@ -180,7 +180,8 @@ public record Control(
     if (!repairs && !erasures.takes(command.list(), context.head())) {
       return with(rest);
     } else if (holds.all().stream().noneMatch(carried)) {
-      throw new RefusedException("hold_expired", "the new list of erasures was let go: try again");
+      throw new NotAllowedException(
+          "hold_expired", "the new list of erasures was let go: try again");
     }
     return with(rest.forDownloads(
             Stream.ofNullable(erasures.list()).toList(), context.wallMillis()))

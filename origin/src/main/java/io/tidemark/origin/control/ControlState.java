@@ -2,16 +2,16 @@ package io.tidemark.origin.control;
 
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Features;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.MissingFeatureException;
 import io.tidemark.core.Point;
 import io.tidemark.core.Restriction;
 import io.tidemark.core.TablePolicy;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.MissingFeatureException;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -129,7 +129,7 @@ public final class ControlState implements ReplicatedState {
       }
     } catch (MissingFeatureException e) {
       throw e;
-    } catch (RefusedException e) {
+    } catch (NotAllowedException e) {
       answer = new Answer(context.head(), e.code(), String.valueOf(e.getMessage()));
     } catch (MalformedException e) {
       answer = new Answer(context.head(), "malformed", String.valueOf(e.getMessage()));

@@ -1,8 +1,8 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Features;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.fleet.Survey;
 import java.util.List;
 import java.util.Optional;

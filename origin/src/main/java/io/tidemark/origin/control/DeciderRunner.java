@@ -1,8 +1,9 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.fleet.FleetWatch;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,12 +19,16 @@ public final class DeciderRunner {
   /** A round takes 2 to 3 microseconds a node, so this keeps it to a tenth of a core. */
   private static final long PAUSE_NANOS_PER_NODE = 25_000;
 
+  /** Tables with nothing going on share that tenth, but each has a round at least this often. */
+  private static final long QUIET_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final ControlState state;
   private final CommandSender proposer;
   private final FleetWatch watch;
   private final Supplier<List<Decider>> fresh;
   private List<Decider> deciders = List.of();
-  private long nextRoundNanos;
+  private long lastRoundNanos = Long.MIN_VALUE / 2;
+  private volatile boolean decided;
 
   /**
    * {@code positionAt} gives the end of the last batch saved before a wall time, and {@code
@@ -54,17 +59,21 @@ public final class DeciderRunner {
   }
 
   /** Makes the decisions that are due. They may read the disk, so this is not for a loop. */
-  public CompletableFuture<?> decide(boolean leader) {
+  public CompletableFuture<?> decide(boolean leader, int tables) {
     CompletableFuture<?> round = CompletableFuture.completedFuture(null);
     if (!leader || !watch.current()) {
       deciders = List.of();
       return round;
     }
     long now = watch.survey().nowNanos();
-    if (now < nextRoundNanos) {
+    long pauseNanos = PAUSE_NANOS_PER_NODE * state.control().roster().nodes().size();
+    boolean quiet = !decided && state.control().rollingVersion() == 0;
+    long sharedNanos = quiet ? Math.min(pauseNanos * tables, QUIET_PAUSE_NANOS) : 0;
+    if (now - lastRoundNanos < Math.max(pauseNanos, sharedNanos)) {
       return round;
     }
-    nextRoundNanos = now + PAUSE_NANOS_PER_NODE * state.control().roster().nodes().size();
+    lastRoundNanos = now;
+    decided = false;
     if (deciders.isEmpty()) {
       deciders = fresh.get();
     }
@@ -81,6 +90,7 @@ public final class DeciderRunner {
         catalog == null
             ? Optional.empty()
             : decider.decide(applied.control(), catalog.logId(), watch.survey());
+    due.ifPresent(_ -> decided = true);
     return due.isPresent() ? proposer.propose(due.get()) : CompletableFuture.completedFuture(null);
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,9 +32,6 @@ final class DrainPilot implements Decider {
   private static final Duration WHOLE_FLEET = Duration.ofHours(1);
 
   private static final int MAX_STRIKES = 3;
-
-  /** A host that has started so often without returning is not going to. */
-  private static final int MAX_RESTARTS = 3;
 
   /** Each decision sends a catalog to every node, so a large fleet gets one in a few seconds. */
   private static final Duration PAUSE_PER_NODE = Duration.ofMillis(1);
@@ -68,10 +66,7 @@ final class DrainPilot implements Decider {
     Published rolling = control.releases().rolling().orElse(null);
     long version = rolling == null ? 0 : rolling.number();
     int strikes = before.version() == version ? before.strikes() : 0;
-    if (rolling != null && rolling.terms().rollbackOf() == 0 && strikes >= MAX_STRIKES) {
-      return Optional.of(
-          new Command.Halt(version, "hosts that were drained to load it keep failing to return"));
-    }
+    boolean anyBack = before.version() == version && before.anyBack();
     long now = wallMillis.getAsLong();
     long usualMillis = before.usualMillis();
     var held = new ArrayList<Permit>();
@@ -86,12 +81,12 @@ final class DrainPilot implements Decider {
           lapsed.add(permit);
         }
       } else if (report.health().drainRequest() != 0 || !Survey.answers(report)) {
-        Permit renewed = permit.renewedBy(report);
-        (renewed.restarts() < MAX_RESTARTS ? held : lapsed).add(renewed);
+        held.add(permit.renewedBy(report));
       } else if (!report.health().outdated()) {
         long awayMillis = Math.max(1, now - permit.grantedMillis());
         usualMillis = usualMillis == 0 ? awayMillis : (3 * usualMillis + awayMillis) / 4;
         strikes = 0;
+        anyBack |= report.health().version() == version;
       }
     }
     for (Permit permit : lapsed) {
@@ -103,46 +98,87 @@ final class DrainPilot implements Decider {
                 || lapsed.stream().anyMatch(each -> each.grantedMillis() >= before.struckMillis()));
     strikes += struck ? 1 : 0;
     // The last strike halts the rollout, and no further host is to be lost to it.
-    if (lapsed.isEmpty()) {
+    boolean mayHalt = rolling != null && rolling.terms().rollbackOf() == 0;
+    boolean struckOut = mayHalt && strikes >= MAX_STRIKES;
+    if (lapsed.isEmpty() && !struckOut) {
       held.addAll(grants(control, held, usualMillis, survey, now));
     }
-    return held.equals(before.held())
-        ? Optional.empty()
-        : Optional.of(
-            new Command.SetPermits(
-                new Permits(
-                    before.serial() + 1,
-                    List.copyOf(held),
-                    usualMillis,
-                    version,
-                    strikes,
-                    struck ? now : before.struckMillis())));
+    if (!held.equals(before.held())) {
+      return Optional.of(
+          new Command.SetPermits(
+              new Permits(
+                  before.serial() + 1,
+                  List.copyOf(held),
+                  usualMillis,
+                  version,
+                  strikes,
+                  struck ? now : before.struckMillis(),
+                  anyBack)));
+    }
+    return struckOut || (mayHalt && isBlocked(control, held, anyBack, survey))
+        ? Optional.of(
+            new Command.Halt(version, "hosts that were drained to load it keep failing to return"))
+        : Optional.empty();
+  }
+
+  /**
+   * Whether hosts wait, and all that the rollout has drained keep restarting. One may do that for
+   * reasons of its own, so it counts only while no host would have to drain again to go back.
+   */
+  private static boolean isBlocked(
+      Control control, List<Permit> held, boolean anyBack, Survey survey) {
+    List<Permit> own =
+        held.stream().filter(permit -> permit.version() == control.rollingVersion()).toList();
+    return own.size() >= (anyBack ? 2 : 1)
+        && own.stream().allMatch(Permit::keepsRestarting)
+        && !asking(control, held, survey).isEmpty();
+  }
+
+  /** The hosts that wait for a permit, with their reports. */
+  private static Map<Node, Report> asking(Control control, List<Permit> held, Survey survey) {
+    Set<String> holders = holders(held);
+    var asking = new HashMap<Node, Report>();
+    for (Node host : control.roster().nodes(Role.SUBSCRIBER)) {
+      Report report = survey.heard(host.name());
+      if (report != null
+          && report.health().drainRequest() != 0
+          && !holders.contains(host.name())
+          && !isPausedAt(control, report)) {
+        asking.put(host, report);
+      }
+    }
+    return asking;
+  }
+
+  private static Set<String> holders(List<Permit> held) {
+    return held.stream().map(Permit::host).collect(Collectors.toSet());
   }
 
   private List<Permit> grants(
       Control control, List<Permit> held, long usualMillis, Survey survey, long nowMillis) {
-    Set<String> holders = held.stream().map(Permit::host).collect(Collectors.toSet());
+    Set<String> holders = holders(held);
     var present = new HashMap<Pool, Integer>();
     var away = new HashMap<Pool, Integer>();
-    var asking = new HashMap<Node, Report>();
     for (Node host : control.roster().nodes(Role.SUBSCRIBER)) {
-      Report report = survey.heard(host.name());
       if (holders.contains(host.name())) {
         away.merge(Pool.of(host), 1, Integer::sum);
-      } else if (report == null) {
+      } else if (survey.heard(host.name()) == null) {
         continue;
-      } else if (report.health().drainRequest() != 0 && !isPausedAt(control, report)) {
-        asking.put(host, report);
       }
       present.merge(Pool.of(host), 1, Integer::sum);
     }
+    Map<Node, Report> asking = asking(control, held, survey);
     var granted = new ArrayList<Permit>();
     for (Node host : asking.keySet().stream().sorted(inTurn(control)).toList()) {
       Pool pool = Pool.of(host);
       int places = Math.max(1, (int) (present.getOrDefault(pool, 0) * percent(usualMillis) / 100));
       if (away.merge(pool, 1, Integer::sum) <= places) {
         granted.add(
-            Permit.answering(host.name(), Objects.requireNonNull(asking.get(host)), nowMillis));
+            Permit.answering(
+                host.name(),
+                Objects.requireNonNull(asking.get(host)),
+                nowMillis,
+                control.rollingVersion()));
       }
     }
     return granted;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the next version through the ledger's {@link Gate}, in the entry that commits it. */
 public record Entrance(VersionHistory history, Gate gate) {
-  /** Throws {@link RefusedException} before anything has changed, or not at all. */
+  /** Throws {@link NotAllowedException} before anything has changed, or not at all. */
   void pass(Command.Commit commit) {
     Terms terms = commit.version().terms();
     Premises premises = commit.premises();
@@ -49,7 +49,7 @@ public record Entrance(VersionHistory history, Gate gate) {
 
   private static void require(Gate.@Nullable Refusal refusal) {
     if (refusal != null) {
-      throw new RefusedException(refusal.code(), refusal.message());
+      throw new NotAllowedException(refusal.code(), refusal.message());
     }
   }
 }

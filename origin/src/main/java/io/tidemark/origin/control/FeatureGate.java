@@ -3,7 +3,7 @@ package io.tidemark.origin.control;
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import java.time.Duration;
@@ -37,7 +37,7 @@ public final class FeatureGate {
   private final ControlState state;
   private final Supplier<Survey> surveys;
   private final Supplier<Collection<String>> voters;
-  private final Function<String, @Nullable OriginStanding> standings;
+  private final Function<String, @Nullable OriginHealth> standings;
   private volatile Supplier<Stream<FeatureGate>> others = Stream::empty;
   private volatile List<String> ofPrimary = List.of();
   private volatile BooleanSupplier follows = () -> false;
@@ -51,7 +51,7 @@ public final class FeatureGate {
       ControlState state,
       Supplier<Survey> surveys,
       Supplier<Collection<String>> voters,
-      Function<String, @Nullable OriginStanding> standings) {
+      Function<String, @Nullable OriginHealth> standings) {
     this.state = state;
     this.surveys = surveys;
     this.voters = voters;
@@ -116,11 +116,11 @@ public final class FeatureGate {
   /**
    * To be called before anything that needs the feature is proposed.
    *
-   * @throws RefusedException unless it is enabled
+   * @throws NotAllowedException unless it is enabled
    */
   public void require(String feature) {
     if (!state.features().contains(feature)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "feature_disabled",
           "the feature %s is not enabled: %s".formatted(feature, describeWait(feature)));
     }
@@ -207,7 +207,7 @@ public final class FeatureGate {
   public List<String> votersLacking(String feature) {
     var lacking = new ArrayList<String>();
     for (String voter : new TreeSet<>(voters.get())) {
-      OriginStanding standing = standings.apply(voter);
+      OriginHealth standing = standings.apply(voter);
       if (standing == null || !standing.nodeInfo().features().contains(feature)) {
         lacking.add(voter);
       }

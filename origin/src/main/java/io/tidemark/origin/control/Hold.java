@@ -1,11 +1,11 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -37,17 +37,17 @@ public record Holds(List<Hold> all) {
     }
     // Cuts cannot use up the room that publishing needs.
     if (all.stream().filter(hold -> hold.kind() == wanted.kind()).count() >= MAX_HOLDS) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "too_many_holds",
           MAX_HOLDS + " holds are in force: release some with 'tidemark cut release'");
     }
     long position = wanted.position() == Hold.HEAD ? context.head() : wanted.position();
     if (position > context.head()) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "past_head", "position %d is past the head, %d".formatted(position, context.head()));
     }
     if (position < logAfter) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "log_dropped",
           "the log through position %d has been dropped, so position %d is too old: take a cut before a build starts"
               .formatted(logAfter, position));
@@ -72,8 +72,8 @@ public record Holds(List<Hold> all) {
     return history
         .get(wanted)
         .filter(version -> version.snapshot() != null)
-        .orElseThrow(
-            () -> new RefusedException("version_gone", "version %d is not kept".formatted(wanted)));
+        .orElseThrow(() ->
+            new NotAllowedException("version_gone", "version %d is not kept".formatted(wanted)));
   }
 
   Holds forDownloads(Collection<Transfer> transfers, long nowMillis) {

@@ -1,10 +1,10 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.stream.Report;
 
 /**
@@ -11,24 +11,34 @@ import io.tidemark.stream.Report;
  * @param incarnation that of the host's latest process, which asked or first reported in this
  *     sequence
  * @param restarts how often the host has started again since it was granted
+ * @param version the one that was going out then; 0 if none was
  */
 public record Permit(
-    String host, long request, long incarnation, long sequence, long grantedMillis, int restarts) {
-  static Permit answering(String host, Report asking, long nowMillis) {
+    String host,
+    long request,
+    long incarnation,
+    long sequence,
+    long grantedMillis,
+    int restarts,
+    long version) {
+  private static final int MANY_RESTARTS = 3;
+
+  static Permit answering(String host, Report asking, long nowMillis, long version) {
     return new Permit(
         host,
         asking.health().drainRequest(),
         asking.incarnation(),
         asking.sequence(),
         nowMillis,
-        0);
+        0,
+        version);
   }
 
   /** A host that asks anew, as after a restart, goes on in the place that it has. */
   Permit renewedBy(Report later) {
     long asked = later.health().drainRequest();
     boolean restarted = later.incarnation() != incarnation;
-    return !restarted && (asked == 0 || asked == request)
+    return (!restarted || keepsRestarting()) && (asked == 0 || asked == request)
         ? this
         : new Permit(
             host,
@@ -36,7 +46,13 @@ public record Permit(
             later.incarnation(),
             later.sequence(),
             grantedMillis,
-            restarts + (restarted ? 1 : 0));
+            restarts + (restarted ? 1 : 0),
+            version);
+  }
+
+  /** Such a host is not likely to return. It is away all the same, so it keeps its place. */
+  boolean keepsRestarting() {
+    return restarts >= MANY_RESTARTS;
   }
 
   /** Whether the host said this after it asked. A new leader may hold only an earlier report. */
@@ -48,7 +64,7 @@ public record Permit(
 
   void write(FieldWriter out) {
     out.string(1, host).fixed(2, request).fixed(3, incarnation).uint(4, sequence);
-    out.uint(5, grantedMillis).uint(6, restarts);
+    out.uint(5, grantedMillis).uint(6, restarts).uint(7, version);
   }
 
   static Permit read(FieldReader in) {
@@ -58,6 +74,7 @@ public record Permit(
         in.fixed(3),
         in.uint(4),
         in.uint(5),
-        in.upTo(6, Integer.MAX_VALUE));
+        in.upTo(6, Integer.MAX_VALUE),
+        in.uint(7));
   }
 }

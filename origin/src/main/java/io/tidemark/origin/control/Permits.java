@@ -1,10 +1,12 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The hosts that may be unready for a refresh, and what every later leader must know of the others
@@ -17,6 +19,7 @@ import java.util.Set;
  * @param strikes how often permits have lapsed in that rollout, with no host back in between
  * @param struckMillis when the last of those was counted. The permits that were out by then count
  *     with it, as one deploy or outage can take all their hosts
+ * @param anyBack whether a drained host has returned with that version
  */
 public record Permits(
     long serial,
@@ -24,8 +27,9 @@ public record Permits(
     long usualMillis,
     long version,
     int strikes,
-    long struckMillis) {
-  static final Permits NONE = new Permits(0, List.of(), 0, 0, 0, 0);
+    long struckMillis,
+    boolean anyBack) {
+  static final Permits NONE = new Permits(0, List.of(), 0, 0, 0, 0, false);
 
   /** A host that is silent for so long takes no place. One that is away for so long is late. */
   static final Duration LAPSE = Duration.ofMinutes(10);
@@ -52,15 +56,20 @@ public record Permits(
     return held.stream().map(Permit::request).toList();
   }
 
+  /** Changes when one is given or ends, and not when its host only restarts. */
+  Map<String, Long> turns() {
+    return held.stream().collect(Collectors.toMap(Permit::host, Permit::grantedMillis));
+  }
+
   /** A host that was forgotten takes no place. */
   Permits among(Set<String> counted) {
     List<Permit> kept = held.stream().filter(permit -> counted.contains(permit.host())).toList();
-    return new Permits(serial, kept, usualMillis, version, strikes, struckMillis);
+    return new Permits(serial, kept, usualMillis, version, strikes, struckMillis, anyBack);
   }
 
   void write(FieldWriter out) {
     out.uint(1, serial).messages(2, held, Permit::write).uint(3, usualMillis);
-    out.uint(4, version).uint(5, strikes).uint(6, struckMillis);
+    out.uint(4, version).uint(5, strikes).uint(6, struckMillis).bool(7, anyBack);
   }
 
   static Permits read(FieldReader in) {
@@ -70,6 +79,7 @@ public record Permits(
         in.uint(3),
         in.uint(4),
         in.upTo(5, Integer.MAX_VALUE),
-        in.uint(6));
+        in.uint(6),
+        in.bool(7));
   }
 }

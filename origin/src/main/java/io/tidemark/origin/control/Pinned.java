@@ -1,6 +1,6 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.Digest;
+import io.tidemark.core.digest.Digest;
 import java.util.List;
 
 /**

@@ -1,13 +1,13 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Slice;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.version.ChunkId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -166,8 +166,8 @@ public record Placement(
     return next;
   }
 
-  private static RefusedException moved(String why) {
-    return new RefusedException("placement_moved", why + ": try again");
+  private static NotAllowedException moved(String why) {
+    return new NotAllowedException("placement_moved", why + ": try again");
   }
 
   void write(FieldWriter out) {

@@ -1,10 +1,10 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.ledger.Premises;
 
 /** Reads a {@link Command} as releases up to 0.3.0 stored it, after the byte of its format. */

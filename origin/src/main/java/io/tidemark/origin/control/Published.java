@@ -1,14 +1,14 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
-import io.tidemark.core.VersionChain;
 import io.tidemark.core.VersionId;
-import io.tidemark.core.VersionState;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
+import io.tidemark.core.version.VersionState;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;

@@ -2,14 +2,14 @@ package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
-import io.tidemark.core.VersionChain;
-import io.tidemark.core.VersionState;
-import io.tidemark.core.VersionStates;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
+import io.tidemark.core.version.VersionState;
+import io.tidemark.core.version.VersionStates;
 import io.tidemark.origin.control.Published.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,7 +43,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
       return this;
     }
     if (version.number() != history.next()) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "version_moved",
           "version %d was published meanwhile: try again".formatted(history.next() - 1));
     }
@@ -52,7 +52,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
       checkRoom();
     } else if (version.terms().id().startsWith(AFTER_HALT)
         && !(needsRollback() && restoresLive(version.terms()))) {
-      throw new RefusedException("not_needed", "a later build has replaced the halted version");
+      throw new NotAllowedException("not_needed", "a later build has replaced the halted version");
     }
     var published =
         new Published(
@@ -85,7 +85,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
 
   void checkRoom() {
     if (queued().size() >= MAX_QUEUED) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "too_many_queued",
           MAX_QUEUED + " versions already wait for their rollout: see 'tidemark rollout status'");
     }
@@ -185,7 +185,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
 
   Releases steer(Command.Steer command) {
     if (wave == null || wave.version() != command.version()) {
-      throw new RefusedException("no_rollout", "no rollout is in progress");
+      throw new NotAllowedException("no_rollout", "no rollout is in progress");
     }
     return steered(wave, command.pause(), "");
   }
@@ -263,14 +263,14 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
   public Published rollbackTarget(long wanted) {
     Published target = wanted == 0 ? previous() : history.get(wanted).orElse(null);
     if (target == null) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "no_such_version",
           wanted == 0
               ? "there is no earlier version to go back to"
               : "there is no version %d: see 'tidemark versions'".formatted(wanted));
     }
     if (target.snapshot() == null) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "version_gone",
           "version %d can no longer be restored, as its snapshot or the log since has been cleaned up: publish that table again"
               .formatted(target.number()));
@@ -282,7 +282,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
   public @Nullable Published defaultTarget() {
     try {
       return rollbackTarget(0);
-    } catch (RefusedException none) {
+    } catch (NotAllowedException none) {
       return null;
     }
   }
@@ -305,8 +305,8 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
     return previous;
   }
 
-  private static RefusedException needsTo(String why) {
-    return new RefusedException("needs_to", why + ": name the version to go back to with --to");
+  private static NotAllowedException needsTo(String why) {
+    return new NotAllowedException("needs_to", why + ": name the version to go back to with --to");
   }
 
   private static boolean undoes(Published rollback, Published version) {

@@ -63,7 +63,7 @@ public final class Rollbacks {
       return known;
     }
     if (last != null && !last.result().isDone()) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "rollback_running", "another rollback is being built: see 'tidemark versions' shortly");
     }
     long wanted = to != 0 ? to : targets.getOrDefault(id, 0L);
@@ -88,7 +88,7 @@ public final class Rollbacks {
   /** {@code restored} is the target that the id already has, or 0 if it is a build's. */
   private static void checkRetry(long restored, long to) {
     if (restored == 0 || (to != 0 && to != restored)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "id_used",
           "this id was used for %s: nothing was rolled back, so give this rollback a new id"
               .formatted(restored == 0 ? "a build" : "a rollback to version " + restored));
@@ -115,7 +115,7 @@ public final class Rollbacks {
         .exceptionallyCompose(error -> {
           long next = state.control().history().next();
           return next > number
-                  && Failures.cause(error) instanceof RefusedException refused
+                  && Failures.cause(error) instanceof NotAllowedException refused
                   && refused.code().equals("version_moved")
               ? overtaking(next, terms, consent)
               : CompletableFuture.failedFuture(error);

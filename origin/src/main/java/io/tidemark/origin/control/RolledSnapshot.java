@@ -1,7 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;

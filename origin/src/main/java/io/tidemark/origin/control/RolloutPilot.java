@@ -1,15 +1,15 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
 import io.tidemark.core.Point;
-import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
 import io.tidemark.core.VersionId;
+import io.tidemark.core.fleet.Rendezvous;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
 import io.tidemark.stream.Report;
@@ -91,7 +91,7 @@ public final class RolloutPilot implements Decider {
     if (!survey.settled(counted)) {
       return Optional.empty();
     }
-    var losses = new Losses(control, wave, survey);
+    var losses = new RolloutHarm(control, wave, survey);
     if (wave.paused()) {
       return note(wave, losses.excusing());
     }
@@ -131,7 +131,8 @@ public final class RolloutPilot implements Decider {
 
   /** Whether hosts are taking their turns to drain. A silent one only delays that. */
   private boolean isDraining(Control control, Audience reached, long nowNanos) {
-    return !samePermits.lasted(control.roster().permits(), Permits.LAPSE.multipliedBy(2), nowNanos)
+    return !samePermits.lasted(
+            control.roster().permits().turns(), Permits.LAPSE.multipliedBy(2), nowNanos)
         && reached.where(report -> report.health().drainRequest() != 0).size() > 0;
   }
 
@@ -329,8 +330,8 @@ public final class RolloutPilot implements Decider {
         new Audience(
             survey.sightings().values().stream()
                 .filter(host -> host.report().node().role() == Role.SUBSCRIBER)
-                .filter(
-                    host -> !survey.present(host) && Losses.witnessed(host, wave.version(), survey))
+                .filter(host ->
+                    !survey.present(host) && RolloutHarm.witnessed(host, wave.version(), survey))
                 .map(Sighting::report)
                 .toList());
     boolean empty = addsNone(wave, audience) && addsNone(wave, gone);

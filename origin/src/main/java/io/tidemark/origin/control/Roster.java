@@ -1,13 +1,13 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.digest.GroupDigests;
 import io.tidemark.origin.fleet.Namesakes;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -2,9 +2,9 @@ package io.tidemark.origin.control;
 
 import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,12 +51,12 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
     return open(name, nowMillis).orElseThrow(Tickets::late);
   }
 
-  private static RefusedException late() {
-    return new RefusedException(
+  private static NotAllowedException late() {
+    return new NotAllowedException(
         Proposal.Ticketed.LATE.reason().code(), Proposal.Ticketed.LATE.message());
   }
 
-  /** Throws {@link RefusedException} if the command comes too late. */
+  /** Throws {@link NotAllowedException} if the command comes too late. */
   Tickets apply(Command command, VersionHistory history, long nowMillis) {
     return switch (command) {
       case Command.OpenTicket c -> opening(c, nowMillis);

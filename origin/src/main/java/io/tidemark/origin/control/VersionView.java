@@ -1,7 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

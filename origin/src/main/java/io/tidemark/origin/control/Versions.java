@@ -1,9 +1,9 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.fleet.Continuity;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.store.Scan;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The versions and holds, as publishing sees them. Safe on any thread.
  *
  * <p>Plain getters show what this origin has applied; {@link #sync} brings that up to date. Futures
- * fail with a {@link RefusedException} if the state does not allow the request, and with another
+ * fail with a {@link NotAllowedException} if the state does not allow the request, and with another
  * exception, in a bounded time, if no majority answers. Their effects show in the getters.
  */
 public interface Versions extends VersionView {

@@ -1,9 +1,9 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 import java.util.TreeSet;
 

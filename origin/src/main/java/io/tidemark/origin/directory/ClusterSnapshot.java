@@ -1,10 +1,10 @@
 package io.tidemark.origin.directory;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Features;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.Rope;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

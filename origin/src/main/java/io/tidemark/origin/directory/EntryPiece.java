@@ -1,8 +1,8 @@
 package io.tidemark.origin.directory;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;

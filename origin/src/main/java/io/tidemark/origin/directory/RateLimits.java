@@ -1,7 +1,7 @@
 package io.tidemark.origin.directory;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 
 /** Caps in changes a second, on a whole table and on each of its writers. 0 is no cap. */
 public record RateLimits(long table, long writer) {

@@ -1,11 +1,11 @@
 package io.tidemark.origin.directory;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.List;
@@ -48,13 +48,13 @@ public record TableDirectory(
   }
 
   /** Why the command must not be applied at this time, or null. */
-  public Outcome.@Nullable Refused refusal(TableCommand command, long nowMillis) {
-    if (command instanceof TableCommand.Ticketed under) {
+  public Outcome.@Nullable Refused refusal(DirectoryCommand command, long nowMillis) {
+    if (command instanceof DirectoryCommand.Ticketed under) {
       return nowMillis >= under.untilMillis() || requests.contains(under.ticket())
           ? Proposal.Ticketed.LATE
           : refusal(under.command(), nowMillis);
     }
-    if (!(command instanceof TableCommand.Create create) || requests.contains(create.id())) {
+    if (!(command instanceof DirectoryCommand.Create create) || requests.contains(create.id())) {
       return null;
     } else if (create.name().isDefault() || get(create.name()).isPresent()) {
       return new Outcome.Refused(
@@ -69,27 +69,28 @@ public record TableDirectory(
   }
 
   /** The directory after a command that was not refused, in the entry at this point. */
-  public TableDirectory apply(TableCommand command, Point point) {
+  public TableDirectory apply(DirectoryCommand command, Point point) {
     return switch (command) {
-      case TableCommand.Create create -> requests.contains(create.id()) ? this : add(create, point);
-      case TableCommand.Drop(UUID logId) ->
+      case DirectoryCommand.Create create ->
+          requests.contains(create.id()) ? this : add(create, point);
+      case DirectoryCommand.Drop(UUID logId) ->
           tables.stream()
               .filter(table -> table.logId().equals(logId))
               .findFirst()
               .map(this::without)
               .orElse(this);
-      case TableCommand.Limit limit -> limit(limit);
-      case TableCommand.RestoreDrops earlier -> after(earlier);
-      case TableCommand.Ticketed under -> apply(under.command(), point);
-      case TableCommand.EndTicket(UUID ticket) ->
+      case DirectoryCommand.Limit limit -> limit(limit);
+      case DirectoryCommand.RestoreDrops earlier -> after(earlier);
+      case DirectoryCommand.Ticketed under -> apply(under.command(), point);
+      case DirectoryCommand.EndTicket(UUID ticket) ->
           new TableDirectory(
               created, tables, limits, appended(requests, ticket), dropped, droppedNames);
-      case TableCommand.Beat _ -> this;
+      case DirectoryCommand.Beat _ -> this;
     };
   }
 
   /** The point is in the log id, so the same request in another history makes another log. */
-  private TableDirectory add(TableCommand.Create create, Point point) {
+  private TableDirectory add(DirectoryCommand.Create create, Point point) {
     byte[] seed = new Encoder().uuid(create.id()).i64(point.epoch()).i64(point.index()).toBytes();
     long number = TableDefinition.DIRECTORY + created + 1;
     var table =
@@ -127,7 +128,7 @@ public record TableDirectory(
   }
 
   /** No table that exists is touched, and this cluster's own drops are the last to be forgotten. */
-  private TableDirectory after(TableCommand.RestoreDrops earlier) {
+  private TableDirectory after(DirectoryCommand.RestoreDrops earlier) {
     List<UUID> live = tables.stream().map(TableDefinition::logId).toList();
     return new TableDirectory(
         created,
@@ -148,7 +149,7 @@ public record TableDirectory(
         .reversed();
   }
 
-  private TableDirectory limit(TableCommand.Limit limit) {
+  private TableDirectory limit(DirectoryCommand.Limit limit) {
     long number = limit.number();
     if (number != TableDefinition.DEFAULT && tables.stream().noneMatch(t -> t.number() == number)) {
       return this;

@@ -1,7 +1,7 @@
 package io.tidemark.origin.fleet;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 
 /**
  * How far back the running origins know the log to have lost nothing. Origins go back to old disks

@@ -1,9 +1,9 @@
 package io.tidemark.origin.fleet;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.stream.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ record Gossip(String from, Body body) {
   /** The origins whose frames reach the sender. */
   record Hears(List<String> origins) implements Body {}
 
-  record Stands(OriginStanding standing) implements Body {}
+  record Stands(OriginHealth standing) implements Body {}
 
   record Vouches(Continuity continuity) implements Body {}
 
@@ -41,7 +41,7 @@ record Gossip(String from, Body body) {
   private void writeBody(FieldWriter out) {
     switch (body) {
       case Reports m -> out.message(1, to -> to.messages(1, m.reports(), Report::write));
-      case Stands m -> out.message(2, m.standing(), OriginStanding::write);
+      case Stands m -> out.message(2, m.standing(), OriginHealth::write);
       case AskDigest m -> out.message(3, to -> to.uint(1, m.version()).uint(2, m.position()));
       case Digested m -> out.message(4, m.digest(), StateDigest::write);
       case PassedOn m -> out.message(5, m.said(), Gossip::write);
@@ -63,7 +63,7 @@ record Gossip(String from, Body body) {
   private static @Nullable Body readBody(int kind, FieldReader in, boolean outermost) {
     return switch (kind) {
       case 1 -> new Reports(in.messages(1, Report::read));
-      case 2 -> new Stands(OriginStanding.read(in));
+      case 2 -> new Stands(OriginHealth.read(in));
       case 3 -> new AskDigest(in.uint(1), in.uint(2));
       case 4 -> new Digested(StateDigest.read(in));
       case 5 -> {

@@ -74,7 +74,8 @@ public final class Namesakes {
   }
 
   void hear(Report report, long now) {
-    List<Sighting> earlier = runningBefore(report, now - CLAIM_NANOS).toList();
+    boolean alone = counted.size() == 1 && replaced.isEmpty() && isOf(counted.getFirst(), report);
+    List<Sighting> earlier = alone ? List.of() : runningBefore(report, now - CLAIM_NANOS).toList();
     Report allowed = earlier.isEmpty() ? report : report.with(report.health().withoutRejection());
     if (!report.leaving()
         || earlier.stream().noneMatch(each -> each.report().place() == report.place())) {
@@ -173,10 +174,7 @@ public final class Namesakes {
 
   private static Sighting updated(Sighting old, Report report, long heardNanos) {
     return new Sighting(
-        report.with(report.health().recalling(old.report().health())),
-        heardNanos,
-        old.firstHeardNanos(),
-        old.restarts());
+        report.following(old.report()), heardNanos, old.firstHeardNanos(), old.restarts());
   }
 
   private Optional<Sighting> predecessor(Report report, long now) {
@@ -229,7 +227,11 @@ public final class Namesakes {
               .thenComparing(each -> each.silent(now)));
     }
     long running =
-        counted.stream().filter(each -> !each.report().leaving() && !each.silent(now)).count();
+        counted.size() == 1
+            ? 1
+            : counted.stream()
+                .filter(each -> !each.report().leaving() && !each.silent(now))
+                .count();
     for (int i = 0; i < counted.size(); i++) {
       Sighting each = counted.get(i);
       sightings.put(key(i), running > 1 || i > 0 ? flagged(each, running) : each);

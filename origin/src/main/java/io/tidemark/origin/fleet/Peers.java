@@ -1,10 +1,10 @@
 package io.tidemark.origin.fleet;
 
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +30,18 @@ public final class Peers {
   private static final long REPEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long SILENCE_NANOS = Sighting.SILENCE.toNanos();
   private static final int REPORTS_PER_FRAME = 500;
+  private static final Duration SHARE_EVERY = Duration.ofMillis(50);
 
   /** What the other origins may ask of this one. Called on the loop. */
   public interface Local {
     /** All origins, this one included. */
     List<Node> origins();
 
-    OriginStanding standing();
+    OriginHealth standing();
 
     List<StateDigest> digestsAt(long position);
 
-    /** Takes the least {@link OriginStanding#askedMillis} of all origins; 0 if none has any. */
+    /** Takes the least {@link OriginHealth#askedMillis} of all origins; 0 if none has any. */
     default void onAsked(int millis) {}
 
     /** What its present epoch alone shows. Safe on any thread. */
@@ -59,7 +61,7 @@ public final class Peers {
     LEADER
   }
 
-  private record Heard(OriginStanding standing, long atNanos) {}
+  private record Heard(OriginHealth standing, long atNanos) {}
 
   private record Question(
       StateDigest digest,
@@ -83,6 +85,8 @@ public final class Peers {
   private volatile Continuity continuity = Continuity.NONE;
 
   private final List<Question> questions = new ArrayList<>();
+  private final List<Report> unshared = new ArrayList<>();
+  private boolean sharing;
   private @Nullable Heard told;
   private Map<String, String> addresses = Map.of();
 
@@ -114,27 +118,39 @@ public final class Peers {
     env.loop()
         .execute(() -> {
           watch.hear(copy);
-          for (int from = 0; from < copy.size(); from += REPORTS_PER_FRAME) {
-            int to = Math.min(copy.size(), from + REPORTS_PER_FRAME);
-            links.broadcast(new Gossip.Reports(copy.subList(from, to)));
+          unshared.addAll(copy);
+          if (!sharing) {
+            shareWaiting();
           }
         });
   }
 
+  /** Without relays each report comes by itself, and would cost a frame to every other origin. */
+  private void shareWaiting() {
+    sharing = !unshared.isEmpty();
+    if (sharing) {
+      unshared.stream()
+          .gather(Gatherers.windowFixed(REPORTS_PER_FRAME))
+          .forEach(some -> links.broadcast(new Gossip.Reports(some)));
+      unshared.clear();
+      env.loop().schedule(SHARE_EVERY, this::shareWaiting);
+    }
+  }
+
   /** How an origin, perhaps this one, stands; null if it is silent or cut off from this one. */
-  public @Nullable OriginStanding standing(String origin) {
+  public @Nullable OriginHealth standing(String origin) {
     return recent(heard.get(origin));
   }
 
-  private Optional<OriginStanding> heardOf(String origin) {
+  private Optional<OriginHealth> heardOf(String origin) {
     return Optional.ofNullable(recent(heardOf.get(origin)));
   }
 
-  private Stream<OriginStanding> standings() {
+  private Stream<OriginHealth> standings() {
     return heardOf.values().stream().map(this::recent).filter(Objects::nonNull);
   }
 
-  private @Nullable OriginStanding recent(@Nullable Heard last) {
+  private @Nullable OriginHealth recent(@Nullable Heard last) {
     return last == null || env.clock().nanos() - last.atNanos() > SILENCE_NANOS
         ? null
         : last.standing();
@@ -165,12 +181,12 @@ public final class Peers {
 
   /** What a majority has free above its reserve; unbounded while no majority is heard. */
   public long spareBytes() {
-    return ofMajority(OriginStanding::spareBytes);
+    return ofMajority(OriginHealth::spareBytes);
   }
 
   /** What a majority has for a fresh snapshot; unbounded while no majority is heard. */
   public long cutBytes() {
-    return ofMajority(OriginStanding::cutBytes);
+    return ofMajority(OriginHealth::cutBytes);
   }
 
   /** What the other origins' builds will take. */
@@ -178,11 +194,11 @@ public final class Peers {
     return members.get().names().stream()
         .filter(origin -> !origin.equals(self))
         .flatMap(origin -> heardOf(origin).stream())
-        .mapToLong(OriginStanding::claimedBytes)
+        .mapToLong(OriginHealth::claimedBytes)
         .sum();
   }
 
-  private long ofMajority(Function<OriginStanding, Long> bytes) {
+  private long ofMajority(Function<OriginHealth, Long> bytes) {
     long reached =
         members
             .get()
@@ -242,7 +258,7 @@ public final class Peers {
         switch (question.quorum()) {
           case MAJORITY, UNOPPOSED -> members.get().isMajority(question.agreeing()::contains);
           case LEADER -> {
-            OriginStanding standing = recent(heardOf.get(origin));
+            OriginHealth standing = recent(heardOf.get(origin));
             yield standing != null && standing.leader();
           }
         };
@@ -276,7 +292,7 @@ public final class Peers {
     var own = new Heard(local.standing(), now);
     hear(self, own, true);
     local.onAsked(
-        standings().mapToInt(OriginStanding::askedMillis).filter(each -> each > 0).min().orElse(0));
+        standings().mapToInt(OriginHealth::askedMillis).filter(each -> each > 0).min().orElse(0));
     if (told == null || repeat || !told.standing().stored().equals(own.standing().stored())) {
       told = own;
       links.broadcast(new Gossip.Stands(own.standing()));

@@ -4,9 +4,9 @@ import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Epochs;
-import io.tidemark.core.Span;
-import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Span;
+import io.tidemark.core.source.Unusable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

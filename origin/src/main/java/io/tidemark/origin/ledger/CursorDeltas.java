@@ -1,13 +1,13 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.CursorBook;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.PositionalCursors;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.CursorBook;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.PositionalCursors;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

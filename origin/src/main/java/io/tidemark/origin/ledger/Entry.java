@@ -1,9 +1,9 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

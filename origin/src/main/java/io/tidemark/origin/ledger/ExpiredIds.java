@@ -2,10 +2,10 @@ package io.tidemark.origin.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.ChunkId;
 import java.util.LinkedHashMap;
 
 /**

@@ -1,6 +1,6 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 
 /**
  * The rules of the ledger under which an entry or a snapshot was written. Applied again, an entry

@@ -1,10 +1,10 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Elections;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Elections;
+import io.tidemark.core.source.Unusable;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

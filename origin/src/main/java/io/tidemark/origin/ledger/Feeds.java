@@ -1,12 +1,12 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.DeclaredFeed;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.DeclaredFeed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;

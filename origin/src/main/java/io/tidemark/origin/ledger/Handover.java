@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Standing;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.TakeoverStatus;
+import io.tidemark.core.source.Unusable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +27,7 @@ final class Handover {
           Outcome.Reason.TAKEN_OVER,
           "this cluster has taken over, as tidemark.followed was retired, so nothing more was copied. To follow again, start a new `follow`");
 
-  private final Map<String, Standing> standings = new TreeMap<>();
+  private final Map<String, TakeoverStatus> standings = new TreeMap<>();
 
   private boolean fenced;
   private long levelMillis;
@@ -61,7 +61,7 @@ final class Handover {
   }
 
   /** Returns the sources whose standings have changed. */
-  Set<String> replace(List<Standing> latest) {
+  Set<String> replace(List<TakeoverStatus> latest) {
     var before = new TreeMap<>(standings);
     standings.clear();
     latest.forEach(there -> standings.put(there.source(), there));
@@ -89,8 +89,8 @@ final class Handover {
   }
 
   /** A retired source that joins a feed there counts again, or a takeover would drop that feed. */
-  void revive(List<Standing> latest, Sources sources, Consumer<String> moved) {
-    for (Standing there : latest) {
+  void revive(List<TakeoverStatus> latest, Sources sources, Consumer<String> moved) {
+    for (TakeoverStatus there : latest) {
       String name = there.source();
       if (!there.feed().isEmpty() && !hasFeed(name) && sources.isRetired(name)) {
         sources.revive(name);
@@ -100,19 +100,19 @@ final class Handover {
   }
 
   private boolean hasFeed(String name) {
-    return !standings.getOrDefault(name, Standing.none(name)).feed().isEmpty();
+    return !standings.getOrDefault(name, TakeoverStatus.none(name)).feed().isEmpty();
   }
 
   /** The sources whose cursors depend on the newest version here. */
   List<String> startedByBuilds() {
     return standings.values().stream()
-        .filter(Standing::startsInBuild)
-        .map(Standing::source)
+        .filter(TakeoverStatus::startsInBuild)
+        .map(TakeoverStatus::source)
         .toList();
   }
 
-  Standing cursor(String name, Sources sources) {
-    Standing there = standings.getOrDefault(name, Standing.none(name));
+  TakeoverStatus cursor(String name, Sources sources) {
+    TakeoverStatus there = standings.getOrDefault(name, TakeoverStatus.none(name));
     if (!there.startsInBuild()) {
       return there;
     }
@@ -120,10 +120,10 @@ final class Handover {
     return there.withStart(here <= sources.build() ? here : NOT_HERE);
   }
 
-  List<Standing> cursors(Sources sources) {
+  List<TakeoverStatus> cursors(Sources sources) {
     return standings.keySet().stream()
         .map(name -> cursor(name, sources))
-        .filter(there -> !there.equals(Standing.none(there.source())))
+        .filter(there -> !there.equals(TakeoverStatus.none(there.source())))
         .toList();
   }
 
@@ -133,8 +133,8 @@ final class Handover {
    *
    * @param version that of the table in the former log
    */
-  void seed(List<Standing> cursors, long version, Sources sources) {
-    for (Standing there : cursors) {
+  void seed(List<TakeoverStatus> cursors, long version, Sources sources) {
+    for (TakeoverStatus there : cursors) {
       sources.followedVersion(1, 1);
       standings.put(
           there.source(),
@@ -147,7 +147,7 @@ final class Handover {
    */
   Set<String> takeBareFeeds(Feeds feeds) {
     standings.values().stream()
-        .filter(Standing::standsForFeed)
+        .filter(TakeoverStatus::standsForFeed)
         .forEach(there -> feeds.take(new Proposal.Proof(there.feed(), List.of(), Moment.NONE)));
     return replace(standings.values().stream().filter(there -> !there.standsForFeed()).toList());
   }
@@ -156,7 +156,7 @@ final class Handover {
    * @param moved hears of each source whose cursor may have changed
    */
   void takeOver(Sources sources, Feeds feeds, Consumer<String> moved) {
-    for (Standing there : standings.values()) {
+    for (TakeoverStatus there : standings.values()) {
       String name = there.source();
       if (!there.feed().isEmpty() && feeds.feedOf(name).isEmpty() && !sources.isRetired(name)) {
         feeds.take(new Proposal.Proof(there.feed(), List.of(name), Moment.NONE));
@@ -170,7 +170,7 @@ final class Handover {
     }
   }
 
-  private static void markGaps(Standing there, Sources sources) {
+  private static void markGaps(TakeoverStatus there, Sources sources) {
     String name = there.source();
     if (there.unresolved() > 0) {
       String message =
@@ -204,13 +204,13 @@ final class Handover {
   }
 
   void write(FieldWriter out) {
-    out.messages(1, standings.values(), Standing::write).bool(2, fenced).uint(3, levelMillis);
+    out.messages(1, standings.values(), TakeoverStatus::write).bool(2, fenced).uint(3, levelMillis);
     out.uint(4, passed);
   }
 
   static Handover read(FieldReader in) {
     var handover = new Handover();
-    handover.replace(in.messages(1, Standing::read));
+    handover.replace(in.messages(1, TakeoverStatus::read));
     handover.fenced = in.bool(2);
     handover.levelMillis = in.uint(3);
     handover.passed = in.uint(4);
@@ -220,7 +220,7 @@ final class Handover {
   /** As releases up to 0.3.0 stored it. */
   static Handover decode(Decoder in) {
     var handover = new Handover();
-    handover.replace(in.list(Standing::decode));
+    handover.replace(in.list(TakeoverStatus::decode));
     return handover;
   }
 }

@@ -3,11 +3,11 @@ package io.tidemark.origin.ledger;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Made;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.row.Made;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

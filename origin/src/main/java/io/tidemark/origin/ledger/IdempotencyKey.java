@@ -3,10 +3,10 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Erased;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Standing;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.TakeoverStatus;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +94,7 @@ public sealed interface IdempotencyKey {
       List<Copy.Reach> sources,
       List<Cursors.Bookmark> bookmarks,
       boolean allowsDoubles,
-      @Nullable List<Standing> standings,
+      @Nullable List<TakeoverStatus> standings,
       long startsBy,
       List<String> retired,
       List<Cursors.Writer> writers)
@@ -108,7 +108,7 @@ public sealed interface IdempotencyKey {
         List<Copy.Reach> sources,
         List<Cursors.Bookmark> bookmarks,
         boolean allowsDoubles,
-        @Nullable List<Standing> standings,
+        @Nullable List<TakeoverStatus> standings,
         long startsBy) {
       this(own, sources, bookmarks, allowsDoubles, standings, startsBy, List.of(), List.of());
     }
@@ -192,7 +192,7 @@ public sealed interface IdempotencyKey {
   private static void writeCopied(Copied c, FieldWriter out) {
     out.message(1, c.own, IdempotencyKey::writeOffsets).messages(2, c.sources, Copy.Reach::write);
     out.messages(3, c.bookmarks, Cursors.Bookmark::write).bool(4, c.allowsDoubles);
-    out.message(5, c.standings, (all, to) -> to.messages(1, all, Standing::write));
+    out.message(5, c.standings, (all, to) -> to.messages(1, all, TakeoverStatus::write));
     out.uint(6, c.startsBy).strings(7, c.retired).messages(8, c.writers, Cursors.Writer::write);
   }
 
@@ -202,7 +202,7 @@ public sealed interface IdempotencyKey {
         in.messages(2, Copy.Reach::read),
         in.messages(3, Cursors.Bookmark::read),
         in.bool(4),
-        in.optionalMessage(5, all -> all.messages(1, Standing::read)),
+        in.optionalMessage(5, all -> all.messages(1, TakeoverStatus::read)),
         in.uint(6),
         in.strings(7),
         in.messages(8, Cursors.Writer::read));

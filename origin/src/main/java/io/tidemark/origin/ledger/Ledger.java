@@ -8,24 +8,24 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.DeclaredFeed;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.Erasing;
 import io.tidemark.core.Features;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Majority;
 import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Point;
-import io.tidemark.core.PositionalCursors;
-import io.tidemark.core.Rope;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Standing;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.Rope;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.DeclaredFeed;
+import io.tidemark.core.source.Erasing;
+import io.tidemark.core.source.PositionalCursors;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.TakeoverStatus;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -390,7 +390,7 @@ public final class Ledger {
             .bookmarks()
             .forEach(each -> bookmarks.copy(each, isStrict()).forEach(cursorDeltas::forgot));
         copied.writers().forEach(each -> writers.copy(each, wallMillis));
-        List<Standing> standings = copied.standings();
+        List<TakeoverStatus> standings = copied.standings();
         if (standings != null) {
           handover.revive(standings, sources, cursorDeltas::described);
           handover.replace(standings).forEach(cursorDeltas::stands);
@@ -710,7 +710,7 @@ public final class Ledger {
   }
 
   /** What a takeover would now bring of the followed cluster's sources. */
-  public List<Standing> standings() {
+  public List<TakeoverStatus> standings() {
     return handover.cursors(sources);
   }
 

@@ -2,12 +2,12 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Point;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

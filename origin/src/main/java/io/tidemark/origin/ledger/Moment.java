@@ -1,7 +1,7 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.LinkedHashMap;

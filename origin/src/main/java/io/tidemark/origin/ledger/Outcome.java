@@ -1,10 +1,10 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Receipt;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Restriction;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.List;
 import java.util.Locale;
 

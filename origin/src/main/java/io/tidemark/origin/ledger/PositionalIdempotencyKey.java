@@ -3,10 +3,10 @@ package io.tidemark.origin.ledger;
 import io.tidemark.api.write.BookmarkedWrite.Follows;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Erased;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Standing;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.TakeoverStatus;
 import java.util.List;
 
 /** Reads a {@link IdempotencyKey} as releases up to 0.3.0 stored it. */
@@ -45,7 +45,7 @@ final class PositionalIdempotencyKey {
             in.list(Copy.Reach::decode),
             in.list(Cursors.Bookmark::decode),
             in.bool(),
-            in.optional(each -> each.list(Standing::decode)),
+            in.optional(each -> each.list(TakeoverStatus::decode)),
             in.varint(),
             in.list(Decoder::string),
             List.of());

@@ -1,12 +1,12 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Receipt;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
-import io.tidemark.core.PositionalCursors;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.source.PositionalCursors;
 
 /** Reads a {@link Proposal} as releases up to 0.3.0 stored it. */
 final class PositionalProposal {

@@ -1,9 +1,9 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.publish.Guess;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

@@ -2,11 +2,11 @@ package io.tidemark.origin.ledger;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.tidemark.api.write.Receipt;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.row.RowEditor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

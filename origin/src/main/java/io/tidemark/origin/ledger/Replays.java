@@ -2,9 +2,9 @@ package io.tidemark.origin.ledger;
 
 import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 
-import io.tidemark.core.Span;
-import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Span;
+import io.tidemark.core.source.Unusable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -66,7 +66,7 @@ public interface ReplicatedState {
   /** Notes that Unix time has moved against the ledger's, before that entry's writes. */
   default void downtimeCounted(Context context) {}
 
-  /** See {@link io.tidemark.core.Cursors#lastErasure}. */
+  /** See {@link io.tidemark.core.source.Cursors#lastErasure}. */
   default @Nullable Long lastErasure() {
     return null;
   }

@@ -2,13 +2,13 @@ package io.tidemark.origin.ledger;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Cursors;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;

@@ -2,7 +2,7 @@ package io.tidemark.origin.ledger;
 
 import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Elections;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Span;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Elections;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.Span;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.publish.PublishRequest;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Span;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.Span;
 import io.tidemark.origin.ledger.ReplicatedState.Stamped;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.StateDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

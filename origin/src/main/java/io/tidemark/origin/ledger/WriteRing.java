@@ -1,7 +1,7 @@
 package io.tidemark.origin.ledger;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Rope;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,11 +1,11 @@
 package io.tidemark.origin.ledger;
 
 import io.tidemark.api.write.Receipt;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.List;
 import java.util.TreeMap;

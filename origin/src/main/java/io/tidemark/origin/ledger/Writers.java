@@ -5,11 +5,11 @@ import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.api.write.Submission;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.Rope;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,21 +1,21 @@
 package io.tidemark.origin.member;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.CallerWatch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.fleet.CallerWatch;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.fleet.Continuity;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.tables.ChunkKeeper;
 import io.tidemark.origin.tables.EndedTables;
@@ -158,7 +158,7 @@ public final class Member implements Peers.Local {
         .allMatch(id -> stored.contains(id) || lost.contains(id));
   }
 
-  /** Sets where {@link OriginStanding#claimedBytes} comes from. */
+  /** Sets where {@link OriginHealth#claimedBytes} comes from. */
   public void reportClaims(LongSupplier bytes) {
     claimedBytes = bytes;
   }
@@ -232,8 +232,8 @@ public final class Member implements Peers.Local {
   }
 
   @Override
-  public OriginStanding standing() {
-    return new OriginStanding(
+  public OriginHealth standing() {
+    return new OriginHealth(
         NodeInfo.own(env.network().certificate()),
         consensus.isLeader(),
         whyNotReady() == null,

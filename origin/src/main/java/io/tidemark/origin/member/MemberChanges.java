@@ -3,14 +3,14 @@ package io.tidemark.origin.member;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.consensus.raft.Status;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.origin.consensus.Membership;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.ControlState;
-import io.tidemark.origin.control.RefusedException;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.control.NotAllowedException;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Peers;
 import java.util.List;
 import java.util.Optional;
@@ -38,12 +38,12 @@ public record MemberChanges(
 
   /** How the members stand. */
   public MemberPlan plan() {
-    Status status = membership.status();
+    RaftStatus status = membership.status();
     var troubles = new TreeMap<String, String>();
     var defects = new TreeMap<String, String>();
     var running = new TreeSet<String>();
     for (String name : status.members().names()) {
-      OriginStanding standing = peers.standing(name);
+      OriginHealth standing = peers.standing(name);
       String sickness = status.sick().get(name);
       Optional.ofNullable(sickness != null ? sickness : trouble(standing))
           .or(() -> Optional.ofNullable(otherTables.apply(name)))
@@ -51,14 +51,14 @@ public record MemberChanges(
       if (standing != null && !standing.defect().isEmpty()) {
         defects.put(name, standing.defect());
       }
-      if (standing != null && !Status.SILENT.equals(sickness)) {
+      if (standing != null && !RaftStatus.SILENT.equals(sickness)) {
         running.add(name);
       }
     }
     return new MemberPlan(status.members(), status.settled(), troubles, defects, running);
   }
 
-  @Nullable String trouble(@Nullable OriginStanding standing) {
+  @Nullable String trouble(@Nullable OriginHealth standing) {
     if (standing == null) {
       return "it is catching up with the log";
     }
@@ -72,14 +72,14 @@ public record MemberChanges(
   }
 
   /**
-   * Throws {@link RefusedException} if it must not be done.
+   * Throws {@link NotAllowedException} if it must not be done.
    *
    * @param force whether the operator vouches that no copy of a lone origin's disk exists
    */
   public CompletableFuture<Optional<String>> add(String name, String address, boolean force) {
     Node namesake = state.control().roster().nodes().get(name);
     if (namesake != null && namesake.role() != Role.ORIGIN) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "origin_in_use", "%s is the name of a %s".formatted(name, namesake.role().word()));
     }
     MemberPlan plan = plan();
@@ -96,7 +96,7 @@ public record MemberChanges(
     }
     if (members.addresses().values().stream()
         .anyMatch(to -> membership.isReaddressed(address, to))) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "origin_in_use",
           "--readdress keeps the origins from dialling %s. Restart each without that flag first"
               .formatted(address));
@@ -110,7 +110,7 @@ public record MemberChanges(
       // A version was committed just as it became a voter.
       return completedFuture(Optional.of(name + " to fetch a table"));
     }
-    return step instanceof MemberPlan.Wait && Status.SILENT.equals(plan.troubles().get(name))
+    return step instanceof MemberPlan.Wait && RaftStatus.SILENT.equals(plan.troubles().get(name))
         ? membership
             .obstacle(name)
             .thenApply(why -> Optional.of("%s to answer at %s (%s)".formatted(name, address, why)))
@@ -139,7 +139,7 @@ public record MemberChanges(
 
   /** Takes the origins that are no members off the roster, if there are any. */
   Optional<Command> unlisting() {
-    Status status = membership.status();
+    RaftStatus status = membership.status();
     List<String> gone =
         member.origins().stream()
             .map(Node::name)

@@ -1,7 +1,7 @@
 package io.tidemark.origin.member;
 
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 
 /**
  * Decides the next step of adding, moving or removing one origin. Each throws {@link
- * RefusedException} if it must not be done.
+ * NotAllowedException} if it must not be done.
  *
  * @param settled whether the members are committed, and no change is under way
  * @param troubles why each member that is not healthy is not
@@ -47,7 +47,7 @@ public record MemberPlan(
    */
   public void refuseToGrowFromOne(String name) {
     if (members.voters().size() == 1 && !members.voters().contains(name)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "lone_origin",
           "%s is the only voter. If a copy of its present disk were started once the cluster has grown, it would confirm writes that are lost. Start a new cluster of three or five, and move to it with `tidemark follow`. If no copy of that disk exists, give --force"
               .formatted(String.join("", members.voters())));
@@ -57,7 +57,7 @@ public record MemberPlan(
   /** Refuses to make a cluster of one, whose disk would be such a danger if it ever grew again. */
   public void refuseToShrinkToOne(String name) {
     if (members.voters().size() == 2 && members.voters().contains(name)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "lone_origin",
           "without %s one voter would be left, and a cluster of one cannot safely grow again. Add another origin first, or move to a new cluster with `tidemark follow`. If no copy of the last origin's disk will be made, give --force"
               .formatted(name));
@@ -95,13 +95,13 @@ public record MemberPlan(
       return new Done();
     }
     if (!members.names().contains(name)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "unknown_origin",
           "%s is not one of the origins, which are %s"
               .formatted(name, String.join(", ", members.names())));
     }
     if (members.isOnlyVoter(name)) {
-      throw new RefusedException("no_majority", name + " is the only voter: add another first");
+      throw new NotAllowedException("no_majority", name + " is the only voter: add another first");
     }
     Members next = members.without(name);
     if (next.joint()) {
@@ -115,18 +115,18 @@ public record MemberPlan(
         .addresses()
         .forEach((other, its) -> {
           if (its.equals(address)) {
-            throw new RefusedException(
+            throw new NotAllowedException(
                 "origin_in_use", "%s is the address of %s".formatted(address, other));
           }
         });
     if (running.contains(name)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "origin_in_use",
           "%s still runs at %s. To move it, stop it there first"
               .formatted(name, members.addresses().get(name)));
     }
     if (!members.names().contains(name) && members.names().size() >= Members.MAX) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "too_many_origins",
           "a cluster has at most %d origins: remove one first".formatted(Members.MAX));
     }
@@ -140,7 +140,7 @@ public record MemberPlan(
             && (next.voters().contains(subject) || ailments().containsKey(subject));
     Map<String, String> unfit = cures ? troubles : ailments();
     if (!next.isMajority(voter -> voter.equals(subject) || !unfit.containsKey(voter))) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "no_majority",
           next.voters().stream()
               .filter(voter -> !voter.equals(subject) && unfit.containsKey(voter))

@@ -11,7 +11,7 @@ import io.tidemark.origin.consensus.RaftGroup;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -183,7 +183,7 @@ public final class NamedTables implements RaftGroup.Keeper {
 
   /** Why a member, as this one hears it, does not have every named table whole; or null. */
   private @Nullable String trouble(String member) {
-    OriginStanding standing = first.peers().standing(member);
+    OriginHealth standing = first.peers().standing(member);
     Map<String, String> unopened = standing == null ? Map.of() : standing.unopened();
     return firstTrouble(table -> {
       String awaited = unopened.get(table.name().value());

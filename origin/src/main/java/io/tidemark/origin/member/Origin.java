@@ -4,13 +4,13 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.bulk.Lack;
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.core.CallerWatch;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
+import io.tidemark.core.fleet.CallerWatch;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.TableScope;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
 import io.tidemark.origin.consensus.HighWater;
@@ -28,12 +28,12 @@ import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.fleet.FleetWatch;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.placed.PlacedRows;
 import io.tidemark.origin.placed.PlacedSnapshots;
-import io.tidemark.origin.placed.PlacedStanding;
 import io.tidemark.origin.placed.PlacementKeeper;
+import io.tidemark.origin.placed.PlacementStatus;
 import io.tidemark.origin.tables.ChunkScrubber;
 import io.tidemark.origin.tables.ChunksWithCursors;
 import io.tidemark.origin.tables.CutRoom;
@@ -269,7 +269,7 @@ public final class Origin {
 
   /** How many more of the directory's tables that origin has opened than this one. */
   private int tablesAhead(String origin) {
-    OriginStanding standing = peers.standing(origin);
+    OriginHealth standing = peers.standing(origin);
     return unopened.get().size() - (standing == null ? 0 : standing.unopened().size());
   }
 
@@ -289,7 +289,10 @@ public final class Origin {
     member.start(peers::pulse);
     peers.start();
     // An origin has no stream coming in by which to tell that its transfers fill its link.
-    consensus.onLinkDelay(bulk::streamDelay);
+    consensus.onLinkDelay(delay -> {
+      bulk.streamDelay(delay);
+      feed.raftDelay(delay);
+    });
     consensus.start(name -> isReady(name) && mayLead.test(name));
     var steward =
         new DeciderRunner(
@@ -311,7 +314,10 @@ public final class Origin {
                 .unlisting()
                 .<CompletableFuture<?>>map(proposer::propose)
                 .orElse(NOTHING)));
-    chores.repeat(OFTEN, "steer the fleet", () -> steward.decide(leads()));
+    chores.repeat(
+        OFTEN,
+        "steer the fleet",
+        () -> steward.decide(leads(), 1 + consensus.group().directory().tables().size()));
     chores.repeat(OFTEN, "drop log that is lost", this::closeGap);
     chores.repeat(OFTEN, "enable a feature", asLeader(this::enableFeatures));
     chores.repeat(SELDOM, "look for tables that are lost", this::noteLosses);
@@ -345,7 +351,7 @@ public final class Origin {
             () -> placement.decide().<CompletableFuture<?>>map(proposer::propose).orElse(NOTHING)));
   }
 
-  /** See {@link MemberChanges#otherTables} and {@link OriginStanding#unopened}. */
+  /** See {@link MemberChanges#otherTables} and {@link OriginHealth#unopened}. */
   void alsoJudgeMembersBy(
       Function<String, @Nullable String> trouble, Supplier<Map<String, String>> unopenedHere) {
     unopened = unopenedHere;
@@ -379,12 +385,12 @@ public final class Origin {
     return !origin.equals(self.name()) && ifReady(origin).filter(it -> !it.copying()).isPresent();
   }
 
-  private Optional<OriginStanding> ifReady(String origin) {
-    return Optional.ofNullable(peers.standing(origin)).filter(OriginStanding::ready);
+  private Optional<OriginHealth> ifReady(String origin) {
+    return Optional.ofNullable(peers.standing(origin)).filter(OriginHealth::ready);
   }
 
-  private Map<String, OriginStanding> readyVoters() {
-    var ready = new TreeMap<String, OriginStanding>();
+  private Map<String, OriginHealth> readyVoters() {
+    var ready = new TreeMap<String, OriginHealth>();
     for (String origin : consensus.members().voters()) {
       ifReady(origin).ifPresent(standing -> ready.put(origin, standing));
     }
@@ -443,7 +449,7 @@ public final class Origin {
         members.names().stream()
             .map(peers::standing)
             .filter(Objects::nonNull)
-            .map(OriginStanding::lacks)
+            .map(OriginHealth::lacks)
             .toList();
     member
         .lost()
@@ -506,7 +512,7 @@ public final class Origin {
   }
 
   /** Empty unless the table is placed, or is being placed. */
-  public Optional<PlacedStanding> tableServers() {
+  public Optional<PlacementStatus> tableServers() {
     return tables.hasServers() ? Optional.of(placedRows.standing()) : Optional.empty();
   }
 

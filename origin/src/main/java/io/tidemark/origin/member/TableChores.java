@@ -2,7 +2,7 @@ package io.tidemark.origin.member;
 
 import io.tidemark.core.Failures;
 import io.tidemark.core.io.Clock;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -65,7 +65,7 @@ final class TableChores {
   }
 
   private static boolean isOvertaken(Throwable failure) {
-    return failure instanceof RefusedException refused
+    return failure instanceof NotAllowedException refused
         && (refused.code().equals("version_moved") || refused.code().equals("not_needed"));
   }
 

@@ -1,17 +1,17 @@
 package io.tidemark.origin.parts;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.writes.WantedRow;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What an origin asks of a table server. Each gets one {@link Reply}. */
+/** What an origin asks of a table server. Each gets one {@link ServerReply}. */
 public sealed interface Ask {
   /**
    * The origin's control state, which says what to hold.

@@ -1,7 +1,7 @@
 package io.tidemark.origin.parts;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Control;
 import java.util.HashSet;
 import java.util.Map;

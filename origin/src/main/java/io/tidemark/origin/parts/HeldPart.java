@@ -2,11 +2,11 @@ package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Published;
@@ -114,9 +114,9 @@ final class HeldPart {
   }
 
   /** Says nothing of its rows unless they are {@code vouched} for. */
-  PartStanding standing(boolean vouched, long head, List<Long> marks) {
+  PartStatus standing(boolean vouched, long head, List<Long> marks) {
     if (!vouched) {
-      return new PartStanding(
+      return new PartStatus(
           index, false, 0, stored(), keeper.stalled(), List.of(), Map.of(), List.of(), null);
     }
     var anomalies = new TreeMap<Long, Long>();
@@ -127,7 +127,7 @@ final class HeldPart {
     try (TableView view = tables.openLive(0).orElse(null)) {
       position = view == null ? 0 : view.position();
     }
-    return new PartStanding(
+    return new PartStatus(
         index,
         tables.isLevel(head),
         position,
@@ -142,18 +142,18 @@ final class HeldPart {
         tables.stagedLink().orElse(null));
   }
 
-  private Stream<PartStanding.Vote> vote(StateDigest digest) {
+  private Stream<PartStatus.Vote> vote(StateDigest digest) {
     List<Digest> all = digest.groups().runs();
     int each = Groups.COUNT / Placement.PARTS;
     return all.size() == Groups.COUNT
         ? Stream.of(
-            new PartStanding.Vote(
+            new PartStatus.Vote(
                 digest.version(), digest.position(), all.subList(index * each, (index + 1) * each)))
         : Stream.empty();
   }
 
   /** Empty unless the live version is this one, and has come that far. Safe on any thread. */
-  Optional<Reply> find(Ask.Find ask) {
+  Optional<ServerReply> find(Ask.Find ask) {
     if (ask.version() == 0) {
       return findUnpublished(ask);
     }
@@ -165,11 +165,11 @@ final class HeldPart {
   }
 
   /** As at an origin: in the rows that the log alone makes, or in none if it has given those up. */
-  private Optional<Reply> findUnpublished(Ask.Find ask) {
+  private Optional<ServerReply> findUnpublished(Ask.Find ask) {
     try (TableView view = tables.viewForWrites()) {
       if (view == null) {
         return Optional.of(
-            new Reply.Found(
+            new ServerReply.Found(
                 Collections.nCopies(
                     ask.rows().size(), new FoundRow(ask.atLeast(), 0, 0, false, null))));
       }
@@ -179,7 +179,7 @@ final class HeldPart {
     }
   }
 
-  static Reply find(TableView view, List<WantedRow> wanted) {
+  static ServerReply find(TableView view, List<WantedRow> wanted) {
     var table = new ViewRows(view);
     var found = new ArrayList<FoundRow>();
     for (long bytes = 0; found.size() < wanted.size() && bytes < ANSWER_BYTES; ) {
@@ -187,16 +187,16 @@ final class HeldPart {
       byte[] tags = found.getLast().tags();
       bytes += tags == null ? 0 : tags.length;
     }
-    return new Reply.Found(found);
+    return new ServerReply.Found(found);
   }
 
   /** A step ends with the part, as the shards after it are empty here. */
-  CompletableFuture<Reply> nextSweep(Ask.NextSweep ask) {
+  CompletableFuture<ServerReply> nextSweep(Ask.NextSweep ask) {
     return tables
         .nextSweep(ask.firstShard(), ask.horizonSeconds())
         .thenApply(step -> step.orElseThrow(() -> new NotReadyException("it is loading")))
         .thenApply(step ->
-            new Reply.Swept(
+            new ServerReply.Swept(
                 new SweepStep(
                     Math.min(step.endShard(), Placement.firstShardOf(index + 1)), step.frees())));
   }

@@ -145,9 +145,9 @@ final class HeldParts {
         .filter(part -> follows(epoch) && part.isOfEpoch(epoch));
   }
 
-  Reply report(Ask.Report ask, long epoch) {
+  ServerReply report(Ask.Report ask, long epoch) {
     room.partTakes(ask.partBytes());
-    List<PartStanding> standings =
+    List<PartStatus> standings =
         parts.values().stream()
             .map(part ->
                 part.standing(vouched(part.index, epoch).isPresent(), ask.head(), ask.marks()))
@@ -162,11 +162,12 @@ final class HeldParts {
               .findFirst()
               .orElse(null);
     }
-    return new Reply.Stands(standings, Objects.requireNonNullElse(problem(), ""), room.isFull());
+    return new ServerReply.Stands(
+        standings, Objects.requireNonNullElse(problem(), ""), room.isFull());
   }
 
   /** A part that it is only joining does not count. */
-  private @Nullable String lackOf(PartStanding part) {
+  private @Nullable String lackOf(PartStatus part) {
     if (!isOwn(part.part())) {
       return null;
     }

@@ -1,8 +1,8 @@
 package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.tables.EndedTables;
 import java.util.HashSet;

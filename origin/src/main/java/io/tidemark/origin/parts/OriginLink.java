@@ -1,10 +1,10 @@
 package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.core.io.Priority;
@@ -44,7 +44,7 @@ final class OriginLink implements Link.Receiver {
     this.bulk = bulk;
     heardNanos = loops.control().clock().nanos();
     link = loops.control().network().connect(address, Plane.ROWS, Priority.SERVER, this);
-    link.send(new Reply.Sent(0, new Reply.Hello(self)).toBytes());
+    link.send(new ServerReply.Sent(0, new ServerReply.Hello(self)).toBytes());
   }
 
   /** An origin asks for a report every second at least. */
@@ -69,18 +69,19 @@ final class OriginLink implements Link.Receiver {
     var sent = Ask.Sent.fromBytes(frame);
     CompletableFuture.completedFuture(sent)
         .thenCompose(_ -> answer(sent.ask(), sent.epoch()))
-        .exceptionally(failure -> new Reply.Failed(Failures.describe(failure)))
+        .exceptionally(failure -> new ServerReply.Failed(Failures.describe(failure)))
         .thenAcceptAsync(
-            reply -> link.send(new Reply.Sent(sent.id(), reply).toBytes()), loops.control().loop());
+            reply -> link.send(new ServerReply.Sent(sent.id(), reply).toBytes()),
+            loops.control().loop());
   }
 
-  private CompletableFuture<Reply> answer(@Nullable Ask ask, long epoch) {
+  private CompletableFuture<ServerReply> answer(@Nullable Ask ask, long epoch) {
     return switch (ask) {
       case null ->
-          CompletableFuture.completedFuture(new Reply.Failed("it is of an earlier release"));
+          CompletableFuture.completedFuture(new ServerReply.Failed("it is of an earlier release"));
       case Ask.Follow m -> {
         parts.follow(m);
-        yield CompletableFuture.completedFuture(new Reply.Done());
+        yield CompletableFuture.completedFuture(new ServerReply.Done());
       }
       case Ask.Report m ->
           Polling.until(
@@ -104,7 +105,7 @@ final class OriginLink implements Link.Receiver {
         .orElseThrow(() -> new NotReadyException("it does not hold that part in this epoch"));
   }
 
-  private CompletableFuture<Reply> step(Ask.OfPin ask, long epoch) {
+  private CompletableFuture<ServerReply> step(Ask.OfPin ask, long epoch) {
     Pin pin = pins.computeIfAbsent(ask.pin(), _ -> new Pin(loops.stream(), bulk));
     return switch (ask) {
       case Ask.Pause m ->
@@ -118,7 +119,7 @@ final class OriginLink implements Link.Receiver {
       case Ask.End _ -> {
         pins.remove(ask.pin());
         pin.close();
-        yield CompletableFuture.completedFuture(new Reply.Done());
+        yield CompletableFuture.completedFuture(new ServerReply.Done());
       }
     };
   }

@@ -1,9 +1,9 @@
 package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.row.UnpackedChunk;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -2,10 +2,10 @@ package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.replica.ExactState;
 import io.tidemark.replica.OriginReplica;
@@ -55,14 +55,14 @@ final class Pin {
     writer = bulk.writeShare();
   }
 
-  Reply pause(HeldPart part, long ofVersion) {
+  ServerReply pause(HeldPart part, long ofVersion) {
     version = ofVersion;
     Table table = replica(part).table();
     paused.put(part.index, part);
     part.stopAt(this, table.position());
     leases.put(part.index, env.loop().schedule(LONGEST_PAUSE, () -> part.release(this)));
     try (TableView view = table.newView().open()) {
-      return new Reply.Paused(table.position(), view.time());
+      return new ServerReply.Paused(table.position(), view.time());
     }
   }
 
@@ -72,7 +72,7 @@ final class Pin {
         .orElseThrow(() -> new NotReadyException("it has not loaded version " + version));
   }
 
-  CompletableFuture<Reply> reach(Ask.Reach ask) {
+  CompletableFuture<ServerReply> reach(Ask.Reach ask) {
     HeldPart part = paused.get(ask.part());
     if (part == null) {
       throw new NotReadyException("it has not paused");
@@ -83,7 +83,7 @@ final class Pin {
         .whenComplete((_, _) -> part.release(this));
   }
 
-  private Optional<Reply> pinIfThere(HeldPart part, Ask.Reach ask) {
+  private Optional<ServerReply> pinIfThere(HeldPart part, Ask.Reach ask) {
     OriginReplica replica = replica(part);
     Table table = replica.table();
     if (closed || table.position() > ask.position()) {
@@ -106,7 +106,7 @@ final class Pin {
             : part.tables
                 .stagedDigest(ask.staged(), ask.position())
                 .orElseThrow(() -> new NotReadyException("it has not staged the build there"));
-    return Optional.of(new Reply.Reached(exact.scan().digest(), exact.chain(), staged));
+    return Optional.of(new ServerReply.Reached(exact.scan().digest(), exact.chain(), staged));
   }
 
   private State state(int part) {
@@ -114,7 +114,7 @@ final class Pin {
         .orElseThrow(() -> new NotReadyException("it has not pinned that state"));
   }
 
-  Reply read(Ask.Read ask) {
+  ServerReply read(Ask.Read ask) {
     TableView view = state(ask.part()).view();
     if (view == null) {
       throw new NotReadyException("it does not serve version " + version);
@@ -122,9 +122,9 @@ final class Pin {
     return HeldPart.find(view, ask.rows());
   }
 
-  Reply digestShards(int part) {
+  ServerReply digestShards(int part) {
     Scan scan = state(part).exact().scan();
-    return new Reply.ShardsDigested(
+    return new ServerReply.ShardsDigested(
         scan.shardDigests().subList(Placement.firstShardOf(part), Placement.firstShardOf(part + 1)),
         scan.rows(),
         scan.rowBytes());
@@ -136,7 +136,7 @@ final class Pin {
   }
 
   /** One part after another, so that a server spends one core on it, as an origin does. */
-  CompletableFuture<Reply> write(List<Long> parts) {
+  CompletableFuture<ServerReply> write(List<Long> parts) {
     states.forEach((part, state) -> {
       if (!parts.contains((long) part)) {
         state.close();
@@ -150,11 +150,11 @@ final class Pin {
       exact.scan().within(Placement.firstShardOf(part), Placement.firstShardOf(part + 1));
       done = done.thenCompose(_ -> SnapshotWriter.write(env, exact, written, 1));
     }
-    return done.thenApply(_ -> new Reply.Written(written.manifests()));
+    return done.thenApply(_ -> new ServerReply.Written(written.manifests()));
   }
 
-  CompletableFuture<Reply> seal(byte[] manifest) {
-    return env.offload(() -> new Reply.Sealed(writer.finish(Manifest.fromBytes(manifest))));
+  CompletableFuture<ServerReply> seal(byte[] manifest) {
+    return env.offload(() -> new ServerReply.Sealed(writer.finish(Manifest.fromBytes(manifest))));
   }
 
   void close() {

@@ -4,7 +4,7 @@ import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Placement;
-import io.tidemark.origin.parts.PartStanding;
+import io.tidemark.origin.parts.PartStatus;
 import io.tidemark.store.NotReadyException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,7 +50,7 @@ final class Division {
       List<Node> heard = nodes(servers.those(part, _ -> true).stream(), without);
       List<Node> well =
           nodes(
-              servers.those(part, PartStanding::level).stream()
+              servers.those(part, PartStatus::level).stream()
                   .filter(server ->
                       server.problem().isEmpty() && !joining.contains(server.node.name())),
               without);

@@ -1,9 +1,9 @@
 package io.tidemark.origin.placed;
 
 import io.tidemark.core.Tags;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.parts.Ask;
-import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.parts.ServerReply;
 import io.tidemark.origin.tables.ReadState;
 import io.tidemark.origin.writes.FoundRow;
 import io.tidemark.origin.writes.WantedRow;
@@ -28,7 +28,7 @@ record PinnedRows(long version, long position, long time, Map<byte[], FoundRow> 
     return RowFinder.gather(
             wanted,
             (part, rows) ->
-                pin.ask(part, new Ask.Read(pin.id, part, rows), Reply.Found.class)
+                pin.ask(part, new Ask.Read(pin.id, part, rows), ServerReply.Found.class)
                     .thenApply(some -> counted(some, bytes)))
         .thenApply(rows -> {
           var byKey = new TreeMap<byte[], FoundRow>(Arrays::compare);
@@ -39,7 +39,7 @@ record PinnedRows(long version, long position, long time, Map<byte[], FoundRow> 
         });
   }
 
-  private static Reply.Found counted(Reply.Found some, AtomicLong bytes) {
+  private static ServerReply.Found counted(ServerReply.Found some, AtomicLong bytes) {
     if (bytes.addAndGet(
             some.rows().stream()
                 .map(FoundRow::tags)
@@ -47,7 +47,7 @@ record PinnedRows(long version, long position, long time, Map<byte[], FoundRow> 
                 .mapToLong(tags -> tags.length)
                 .sum())
         > MOST_BYTES) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "too_large", "these rows come to over 64 MiB; ask for fewer at a time");
     }
     return some;

@@ -1,16 +1,16 @@
 package io.tidemark.origin.placed;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Majority;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.parts.Ask;
-import io.tidemark.origin.parts.PartStanding;
-import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.parts.PartStatus;
+import io.tidemark.origin.parts.ServerReply;
 import io.tidemark.store.NotReadyException;
 import java.time.Duration;
 import java.util.Collection;
@@ -36,7 +36,7 @@ final class PinnedState {
   static final Duration ANSWERING = Duration.ofSeconds(4);
 
   /** The servers that have given a part the same state. One that does so late is added. */
-  record Agreed(Reply.Reached state, Set<ServerLink> growing) {
+  record Agreed(ServerReply.Reached state, Set<ServerLink> growing) {
 
     /** On the loop only. */
     List<ServerLink> servers() {
@@ -87,7 +87,7 @@ final class PinnedState {
       return toRead ? 1 : Majority.of(Placement.COPIES);
     }
 
-    boolean suits(PartStanding part) {
+    boolean suits(PartStatus part) {
       return part.level()
           && part.anomalies().containsKey(version)
           && (staged == null || staged.equals(part.staged()));
@@ -143,7 +143,7 @@ final class PinnedState {
 
   /** A server that answers after the quorum may be further on, and then drops out. */
   private CompletableFuture<?> pause(int part) {
-    return quorumOf(part, new Ask.Pause(id, part, version), Reply.Paused.class, _ -> true)
+    return quorumOf(part, new Ask.Pause(id, part, version), ServerReply.Paused.class, _ -> true)
         .thenAccept(answers ->
             answers
                 .values()
@@ -158,14 +158,14 @@ final class PinnedState {
             part,
             new Ask.Reach(
                 id, part, position, wish.toRead ? seconds : Ask.Reach.NO_READS, wish.staged),
-            Reply.Reached.class,
+            ServerReply.Reached.class,
             state -> state)
         .thenAccept(
             same -> agreed.put(part, new Agreed(same.values().iterator().next(), same.keySet())));
   }
 
   /** The first answers that are enough, and alike in what {@code gist} gives of them. */
-  private <R extends Reply> CompletableFuture<Map<ServerLink, R>> quorumOf(
+  private <R extends ServerReply> CompletableFuture<Map<ServerLink, R>> quorumOf(
       int part, Ask ask, Class<R> kind, Function<R, ?> gist) {
     var result = new CompletableFuture<Map<ServerLink, R>>();
     var alike = new HashMap<Object, Map<ServerLink, R>>();
@@ -214,16 +214,16 @@ final class PinnedState {
     return Objects.requireNonNull(agreed.get(part));
   }
 
-  <R extends Reply> CompletableFuture<R> ask(int part, Ask ask, Class<R> kind) {
+  <R extends ServerReply> CompletableFuture<R> ask(int part, Ask ask, Class<R> kind) {
     return within(ANSWERING, of(part).servers().getFirst().ask(ask, kind));
   }
 
   /** Every part's, which must add up to what its servers agreed on. */
-  CompletableFuture<List<Reply.ShardsDigested>> digestShards() {
-    List<CompletableFuture<Reply.ShardsDigested>> parts =
+  CompletableFuture<List<ServerReply.ShardsDigested>> digestShards() {
+    List<CompletableFuture<ServerReply.ShardsDigested>> parts =
         agreed.keySet().stream()
             .map(part ->
-                ask(part, new Ask.DigestShards(id, part), Reply.ShardsDigested.class)
+                ask(part, new Ask.DigestShards(id, part), ServerReply.ShardsDigested.class)
                     .thenApply(own -> {
                       Decoder.require(
                           own.shards().stream()
@@ -238,7 +238,7 @@ final class PinnedState {
   }
 
   /** The sum of a digest that each part's servers agreed on. */
-  Digest sum(Function<Reply.Reached, Digest> digest) {
+  Digest sum(Function<ServerReply.Reached, Digest> digest) {
     return agreed.values().stream()
         .map(Agreed::state)
         .map(digest)

@@ -3,13 +3,13 @@ package io.tidemark.origin.placed;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
-import io.tidemark.core.ShardDigests;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.ControlState;
@@ -18,8 +18,8 @@ import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Versions.Staged;
 import io.tidemark.origin.parts.Ask;
-import io.tidemark.origin.parts.PartStanding;
-import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.parts.PartStatus;
+import io.tidemark.origin.parts.ServerReply;
 import io.tidemark.origin.tables.ReadState;
 import io.tidemark.origin.tables.SweepStep;
 import io.tidemark.origin.tables.TableFigures;
@@ -33,6 +33,7 @@ import io.tidemark.store.TableView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -54,13 +55,16 @@ public final class PlacedRows implements TableRows, RemoteRows {
   /** The servers' reports come together, and are added up once. */
   private static final Duration TALLY_AFTER = Duration.ofMillis(5);
 
+  private static final Comparator<PartStatus> FURTHEST_FIRST =
+      Comparator.comparingLong(PartStatus::position).reversed();
+
   private final Env env;
   private final ControlState state;
   private final Servers servers;
   private final RowFinder finder;
   private final StoredParts stored;
   private volatile @Nullable Consensus consensus;
-  private volatile Tally tally = Tally.NONE;
+  private volatile ReportTotals tally = ReportTotals.NONE;
   private boolean tallyDue;
 
   public PlacedRows(Env env, Node self, ControlState state, Bulk bulk) {
@@ -100,7 +104,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
               TALLY_AFTER,
               () -> {
                 tallyDue = false;
-                tally = Tally.of(servers);
+                tally = ReportTotals.of(servers);
               });
     }
   }
@@ -110,8 +114,8 @@ public final class PlacedRows implements TableRows, RemoteRows {
   }
 
   /** How the servers stand, as this origin hears them. */
-  public PlacedStanding standing() {
-    return PlacedStanding.of(servers, state.control(), stored);
+  public PlacementStatus standing() {
+    return PlacementStatus.of(servers, state.control(), stored);
   }
 
   private long live() {
@@ -193,11 +197,16 @@ public final class PlacedRows implements TableRows, RemoteRows {
         .toList();
   }
 
-  /** Of one server's figure for each part; empty unless every part has one. */
-  private <T> Optional<T> sum(Function<PartStanding, Stream<T>> figure, BinaryOperator<T> plus) {
+  /**
+   * Of one server's figure for each part; empty unless every part has one. It is the server that is
+   * furthest on, as a limit of size counts on the figures to show every write up to {@link
+   * #position}.
+   */
+  private <T> Optional<T> sum(Function<PartStatus, Stream<T>> figure, BinaryOperator<T> plus) {
     List<T> each =
         servers.placement().parts().stream()
-            .flatMap(part -> servers.standings(part).flatMap(figure).limit(1))
+            .flatMap(
+                part -> servers.standings(part).sorted(FURTHEST_FIRST).flatMap(figure).limit(1))
             .toList();
     return each.size() == Placement.PARTS ? each.stream().reduce(plus) : Optional.empty();
   }
@@ -242,12 +251,12 @@ public final class PlacedRows implements TableRows, RemoteRows {
     int part = Placement.partOfShard(firstShard);
     var passed = new SweepStep(Placement.firstShardOf(part + 1), false);
     return ifAnswered(() ->
-            servers.those(part, PartStanding::level).stream()
+            servers.those(part, PartStatus::level).stream()
                 .findFirst()
                 .map(server ->
                     server
-                        .ask(new Ask.NextSweep(firstShard, horizonSeconds), Reply.Swept.class)
-                        .thenApply(Reply.Swept::step))
+                        .ask(new Ask.NextSweep(firstShard, horizonSeconds), ServerReply.Swept.class)
+                        .thenApply(ServerReply.Swept::step))
                 .orElseGet(() -> CompletableFuture.completedFuture(passed)))
         .thenApply(step -> step.or(() -> Optional.of(passed)));
   }
@@ -328,8 +337,10 @@ public final class PlacedRows implements TableRows, RemoteRows {
                               new Pinned(
                                   pin.id,
                                   pin.position(),
-                                  parts.stream().mapToLong(Reply.ShardsDigested::rows).sum(),
-                                  parts.stream().mapToLong(Reply.ShardsDigested::rowBytes).sum(),
+                                  parts.stream().mapToLong(ServerReply.ShardsDigested::rows).sum(),
+                                  parts.stream()
+                                      .mapToLong(ServerReply.ShardsDigested::rowBytes)
+                                      .sum(),
                                   parts.stream().flatMap(part -> part.shards().stream()).toList(),
                                   () -> released.complete(null)));
                           return released;
@@ -353,7 +364,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
                             number,
                             pin.position(),
                             pin.sum(part -> Objects.requireNonNull(part.staged()))),
-                        pin.sum(Reply.Reached::digest)))));
+                        pin.sum(ServerReply.Reached::digest)))));
   }
 
   @Override

@@ -4,16 +4,16 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.Chunks;
 import io.tidemark.consensus.raft.Message.Commit;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.parts.Ask;
-import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.parts.ServerReply;
 import io.tidemark.origin.tables.Snapshots;
 import io.tidemark.store.NotReadyException;
 import java.time.Duration;
@@ -80,7 +80,7 @@ public record PlacedSnapshots(PlacedRows rows, Bulk bulk, LongFunction<Cursors> 
                 .map(share ->
                     share
                         .getKey()
-                        .ask(new Ask.Write(pin.id, share.getValue()), Reply.Written.class)
+                        .ask(new Ask.Write(pin.id, share.getValue()), ServerReply.Written.class)
                         .thenAccept(written -> {
                           for (int i = 0; i < share.getValue().size(); i++) {
                             parts[share.getValue().get(i).intValue()] = written.parts().get(i);
@@ -96,7 +96,7 @@ public record PlacedSnapshots(PlacedRows rows, Bulk bulk, LongFunction<Cursors> 
     var tables = new ArrayList<Manifest.Table>();
     for (int part = 0; part < parts.size(); part++) {
       Manifest.Table table = Objects.requireNonNull(parts.get(part).table());
-      var written = new Reply.Reached(table.digest(), table.chain(), null);
+      var written = new ServerReply.Reached(table.digest(), table.chain(), null);
       if (!written.equals(pin.of(part).state()) || table.chain() != pin.of(0).state().chain()) {
         throw new NotReadyException(
             "groups %s were written in another state".formatted(Placement.groupsOf(part)));
@@ -134,7 +134,7 @@ public record PlacedSnapshots(PlacedRows rows, Bulk bulk, LongFunction<Cursors> 
                         shares.keySet().stream()
                             .map(server ->
                                 server
-                                    .ask(seal, Reply.Sealed.class)
+                                    .ask(seal, ServerReply.Sealed.class)
                                     .thenAccept(sealed ->
                                         Decoder.require(
                                             sealed.manifest().equals(id),

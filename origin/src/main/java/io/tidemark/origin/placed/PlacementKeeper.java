@@ -1,8 +1,8 @@
 package io.tidemark.origin.placed;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;

@@ -1,7 +1,7 @@
 package io.tidemark.origin.placed;
 
 import io.tidemark.core.Node;
-import io.tidemark.core.Rendezvous;
+import io.tidemark.core.fleet.Rendezvous;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Placement.Move;
 import io.tidemark.origin.control.Placement.Part;

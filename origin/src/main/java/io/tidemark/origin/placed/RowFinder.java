@@ -1,14 +1,14 @@
 package io.tidemark.origin.placed;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.parts.Ask;
-import io.tidemark.origin.parts.PartStanding;
-import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.parts.PartStatus;
+import io.tidemark.origin.parts.ServerReply;
 import io.tidemark.origin.writes.FoundRow;
 import io.tidemark.origin.writes.WantedRow;
 import io.tidemark.store.NotReadyException;
@@ -33,7 +33,7 @@ final class RowFinder {
 
   /** Asks for some rows of one part, and gets at least the first. */
   interface Source {
-    CompletableFuture<Reply.Found> find(int part, List<WantedRow> rows);
+    CompletableFuture<ServerReply.Found> find(int part, List<WantedRow> rows);
   }
 
   private final Env env;
@@ -89,7 +89,7 @@ final class RowFinder {
   /** One question, put to one server after another until any has answered. */
   private final class Search {
     private final Ask.Find ask;
-    private final CompletableFuture<Reply.Found> result = new CompletableFuture<>();
+    private final CompletableFuture<ServerReply.Found> result = new CompletableFuture<>();
     private final List<ServerLink> asked = new ArrayList<>();
     private final long endNanos = env.clock().nanos() + PATIENCE.toNanos();
     private Loop.@Nullable Timer hedge;
@@ -98,7 +98,7 @@ final class RowFinder {
       this.ask = ask;
     }
 
-    CompletableFuture<Reply.Found> start() {
+    CompletableFuture<ServerReply.Found> start() {
       next();
       return result;
     }
@@ -127,7 +127,7 @@ final class RowFinder {
     private void put(ServerLink server) {
       asked.add(server);
       server
-          .ask(ask, Reply.Found.class)
+          .ask(ask, ServerReply.Found.class)
           .whenComplete((found, failure) -> {
             if (failure != null) {
               next();
@@ -142,7 +142,7 @@ final class RowFinder {
     }
 
     private int handicap(ServerLink server) {
-      boolean level = server.standing(ask.part()).filter(PartStanding::level).isPresent();
+      boolean level = server.standing(ask.part()).filter(PartStatus::level).isPresent();
       return (level ? 0 : 8)
           + (server.isShunned() ? 4 : 0)
           + (server.node.sameRegion(self) ? 0 : 2)

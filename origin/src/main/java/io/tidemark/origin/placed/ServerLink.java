@@ -1,13 +1,13 @@
 package io.tidemark.origin.placed;
 
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Link;
 import io.tidemark.origin.parts.Ask;
-import io.tidemark.origin.parts.PartStanding;
-import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.parts.PartStatus;
+import io.tidemark.origin.parts.ServerReply;
 import io.tidemark.store.NotReadyException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -30,8 +30,8 @@ final class ServerLink {
   private final Clock clock;
   private final Link link;
   private final LongSupplier epoch;
-  private final Map<Long, CompletableFuture<Reply>> open = new LinkedHashMap<>();
-  private volatile Map<Integer, PartStanding> parts = Map.of();
+  private final Map<Long, CompletableFuture<ServerReply>> open = new LinkedHashMap<>();
+  private volatile Map<Integer, PartStatus> parts = Map.of();
   private volatile String problem = "it has yet to report";
   private volatile boolean full = true;
   private volatile long heardNanos;
@@ -50,16 +50,16 @@ final class ServerLink {
   }
 
   /** Fails if the server cannot answer, or once the link closes. */
-  <R extends Reply> CompletableFuture<R> ask(Ask ask, Class<R> kind) {
-    var reply = new CompletableFuture<Reply>();
+  <R extends ServerReply> CompletableFuture<R> ask(Ask ask, Class<R> kind) {
+    var reply = new CompletableFuture<ServerReply>();
     if (closed) {
-      reply.complete(new Reply.Failed("its link has closed"));
+      reply.complete(new ServerReply.Failed("its link has closed"));
     } else {
       open.put(++lastId, reply);
       link.send(new Ask.Sent(lastId, epoch.getAsLong(), ask).toBytes());
     }
     return reply.thenApply(said -> {
-      if (said instanceof Reply.Failed(String reason)) {
+      if (said instanceof ServerReply.Failed(String reason)) {
         throw new NotReadyException(
             "the table server %s cannot answer: %s".formatted(node.name(), reason));
       }
@@ -68,21 +68,21 @@ final class ServerLink {
   }
 
   void tell(Ask ask) {
-    var _ = ask(ask, Reply.Done.class);
+    var _ = ask(ask, ServerReply.Done.class);
   }
 
   /** Asks how it stands, unless the last such question is open. */
   void poll(Ask.Report ask, Runnable onAnswer) {
     if (!reporting) {
       reporting = true;
-      ask(ask, Reply.Stands.class)
+      ask(ask, ServerReply.Stands.class)
           .whenComplete((stands, failure) -> {
             reporting = false;
             parts =
                 failure != null
                     ? Map.of()
                     : stands.parts().stream()
-                        .collect(Collectors.toMap(PartStanding::part, part -> part));
+                        .collect(Collectors.toMap(PartStatus::part, part -> part));
             problem = failure != null ? Failures.describe(failure) : stands.problem();
             full = failure != null || stands.full();
             onAnswer.run();
@@ -94,9 +94,9 @@ final class ServerLink {
     heardNanos = clock.nanos();
   }
 
-  void onReply(Reply.Sent sent) {
+  void onReply(ServerReply.Sent sent) {
     onHeard();
-    CompletableFuture<Reply> asked = open.remove(sent.id());
+    CompletableFuture<ServerReply> asked = open.remove(sent.id());
     Decoder.require(asked != null, "an answer to no question");
     Objects.requireNonNull(asked).complete(sent.reply());
   }
@@ -110,7 +110,7 @@ final class ServerLink {
     return clock.nanos() - heardNanos < BELIEVED_NANOS;
   }
 
-  Optional<PartStanding> standing(int part) {
+  Optional<PartStatus> standing(int part) {
     return Optional.ofNullable(parts.get(part)).filter(_ -> isHeard());
   }
 
@@ -136,8 +136,8 @@ final class ServerLink {
   void close() {
     closed = true;
     link.close();
-    List<CompletableFuture<Reply>> unanswered = List.copyOf(open.values());
+    List<CompletableFuture<ServerReply>> unanswered = List.copyOf(open.values());
     open.clear();
-    unanswered.forEach(reply -> reply.complete(new Reply.Failed("its link has closed")));
+    unanswered.forEach(reply -> reply.complete(new ServerReply.Failed("its link has closed")));
   }
 }

@@ -1,9 +1,9 @@
 package io.tidemark.origin.placed;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -11,8 +11,8 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.parts.Ask;
-import io.tidemark.origin.parts.PartStanding;
-import io.tidemark.origin.parts.Reply;
+import io.tidemark.origin.parts.PartStatus;
+import io.tidemark.origin.parts.ServerReply;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -57,10 +57,10 @@ final class Servers {
 
       @Override
       public void onFrame(byte[] frame) {
-        var sent = Reply.Sent.fromBytes(frame);
+        var sent = ServerReply.Sent.fromBytes(frame);
         if (server != null) {
           server.onReply(sent);
-        } else if (sent.reply() instanceof Reply.Hello(Node node)
+        } else if (sent.reply() instanceof ServerReply.Hello(Node node)
             && node.role() == Role.TABLE_SERVER
             && link.peerMayBe(node)) {
           server = greet(node, link);
@@ -158,22 +158,22 @@ final class Servers {
     return Optional.ofNullable(links.get(name)).filter(ServerLink::isHeard);
   }
 
-  Optional<PartStanding> standing(String name, int part) {
+  Optional<PartStatus> standing(String name, int part) {
     return heard(name).flatMap(server -> server.standing(part));
   }
 
   /** What those of a part's own servers say that are heard. One that is joining has no say. */
-  Stream<PartStanding> standings(Placement.Part part) {
+  Stream<PartStatus> standings(Placement.Part part) {
     return part.servers().stream().flatMap(name -> standing(name, part.index()).stream());
   }
 
   /** Whether a majority of the part's servers is heard, and stands like this. */
-  boolean isMajority(Placement.Part part, Predicate<PartStanding> test) {
+  boolean isMajority(Placement.Part part, Predicate<PartStatus> test) {
     return part.isMajority(name -> standing(name, part.index()).filter(test).isPresent());
   }
 
   /** Those of a part's own servers that stand like this; none if it is not placed yet. */
-  List<ServerLink> those(int part, Predicate<PartStanding> test) {
+  List<ServerLink> those(int part, Predicate<PartStatus> test) {
     return placement().parts().stream()
         .filter(each -> each.index() == part)
         .flatMap(each -> each.servers().stream())

@@ -1,10 +1,10 @@
 package io.tidemark.origin.placed;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Placement;
-import io.tidemark.origin.parts.PartStanding;
+import io.tidemark.origin.parts.PartStatus;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +43,7 @@ final class StoredParts {
     for (Placement.Part part : parts) {
       for (String name : part.servers()) {
         spare.retainAll(
-            servers.standing(name, part.index()).map(PartStanding::stored).orElse(Set.of()));
+            servers.standing(name, part.index()).map(PartStatus::stored).orElse(Set.of()));
       }
     }
     bulk.shed(parts.isEmpty() ? Set.of() : spare);

@@ -2,10 +2,10 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.UnpackedChunk;
+import io.tidemark.core.row.UnpackedChunk;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

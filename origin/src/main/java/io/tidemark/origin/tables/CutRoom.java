@@ -1,7 +1,7 @@
 package io.tidemark.origin.tables;
 
 import io.tidemark.core.io.Disk;
-import io.tidemark.origin.consensus.DiskRoom;
+import io.tidemark.origin.consensus.DiskReserve;
 import io.tidemark.replica.SnapshotWriter;
 import java.io.IOException;
 import java.util.function.LongSupplier;
@@ -9,12 +9,13 @@ import java.util.function.LongSupplier;
 /**
  * What a fresh snapshot may take on disk. It must fit here, and at a majority of the origins.
  *
- * @param majorityBytes what a majority has for it, each by {@link DiskRoom#cutBytes(long, long)}
+ * @param majorityBytes what a majority has for it, each by {@link DiskReserve#cutBytes(long, long)}
  */
 public record CutRoom(Disk disk, long reserveBytes, LongSupplier majorityBytes) {
   /** Blocks. */
   long bytes() throws IOException {
-    return Math.min(DiskRoom.cutBytes(disk.freeBytes(), reserveBytes), majorityBytes.getAsLong());
+    return Math.min(
+        DiskReserve.cutBytes(disk.freeBytes(), reserveBytes), majorityBytes.getAsLong());
   }
 
   /**
@@ -24,7 +25,7 @@ public record CutRoom(Disk disk, long reserveBytes, LongSupplier majorityBytes) 
   SnapshotWriter.Allowance allowance() throws IOException {
     long mostBytes = bytes();
     long freeBytes = disk.freeBytes();
-    long leastFreeBytes = freeBytes - DiskRoom.cutBytes(freeBytes, reserveBytes);
+    long leastFreeBytes = freeBytes - DiskReserve.cutBytes(freeBytes, reserveBytes);
     return bytes -> bytes <= mostBytes && disk.freeBytes() >= leastFreeBytes;
   }
 }

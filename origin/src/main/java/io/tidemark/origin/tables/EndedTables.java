@@ -1,8 +1,8 @@
 package io.tidemark.origin.tables;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Published;
 import java.util.HashSet;

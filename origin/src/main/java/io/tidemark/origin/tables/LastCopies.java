@@ -2,10 +2,10 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Control;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tidemark.origin.tables;
 
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

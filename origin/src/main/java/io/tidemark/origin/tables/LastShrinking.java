@@ -1,8 +1,8 @@
 package io.tidemark.origin.tables;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import org.slf4j.Logger;

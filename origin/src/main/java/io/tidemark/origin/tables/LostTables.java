@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.bulk.Lack;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Hold;

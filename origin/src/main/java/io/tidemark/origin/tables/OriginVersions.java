@@ -5,11 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Failures;
-import io.tidemark.core.StateDigest;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
@@ -17,10 +17,10 @@ import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.Terms;
@@ -123,7 +123,7 @@ public record OriginVersions(
                 .holds()
                 .get(hold.name())
                 .orElseThrow(() ->
-                    new RefusedException(
+                    new NotAllowedException(
                         "hold_expired", "the hold ended as soon as it was taken")));
   }
 
@@ -207,7 +207,7 @@ public record OriginVersions(
 
   CompletableFuture<ExactState> exactState(long version, long atLeast) {
     var confirmation =
-        new Confirmation<ExactState>(
+        new DigestAgreement<ExactState>(
             digest ->
                 confirm(
                     digest, hasLostChain(version) ? Peers.Quorum.UNOPPOSED : Peers.Quorum.MAJORITY),
@@ -260,7 +260,7 @@ public record OriginVersions(
   /** Table servers have agreed on a state before it gets here. */
   private CompletableFuture<Boolean> confirm(StateDigest digest, Peers.Quorum quorum) {
     return tables.held().isAll()
-        ? peers.confirm(digest, quorum, Confirmation.OPEN_FOR)
+        ? peers.confirm(digest, quorum, DigestAgreement.OPEN_FOR)
         : completedFuture(true);
   }
 
@@ -281,21 +281,21 @@ public record OriginVersions(
 
   private void requireWhole(long version) {
     if (hasLostChain(version)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           TABLE_LOST,
           "version %d cannot be loaded, as its snapshot is damaged on every origin that answers: see 'tidemark check', or roll back"
               .formatted(version));
     }
   }
 
-  private static RefusedException moved(String what) {
-    return new RefusedException("version_moved", what + ": try again");
+  private static NotAllowedException moved(String what) {
+    return new NotAllowedException("version_moved", what + ": try again");
   }
 
   @Override
   public CompletableFuture<Staged> staged(long number, Transfer delta) {
     var confirmation =
-        new Confirmation<Staged>(digest -> confirm(digest, Peers.Quorum.MAJORITY), env, _ -> {});
+        new DigestAgreement<Staged>(digest -> confirm(digest, Peers.Quorum.MAJORITY), env, _ -> {});
     long start = nanos();
     var renewAt = new AtomicLong(start + FIRST_TURN.toNanos());
     CompletableFuture<Staged> result =
@@ -434,7 +434,7 @@ public record OriginVersions(
     }
     long deadline = nanos() + FIRST_LOAD.toNanos();
     var confirmation =
-        new Confirmation<ExactState>(
+        new DigestAgreement<ExactState>(
             digest -> confirm(digest, Peers.Quorum.LEADER), env, exact -> exact.scan().close());
     return sync()
         .thenCompose(head ->

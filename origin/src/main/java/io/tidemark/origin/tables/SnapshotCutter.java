@@ -1,14 +1,14 @@
 package io.tidemark.origin.tables;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.VersionChain;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.ControlSettings;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Shipment;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.store.Shrinking;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.history.LostLog;
@@ -129,12 +129,12 @@ public final class SnapshotCutter {
    * This origin's place among those that are ready, or after them. Every write waits for the
    * leader, so that comes last. Publishes go to the first follower, so the last one cuts.
    */
-  public static int turn(String self, Map<String, OriginStanding> ready) {
+  public static int turn(String self, Map<String, OriginHealth> ready) {
     return (int)
         ready.entrySet().stream()
             .sorted(
-                Comparator.comparing((Map.Entry<String, OriginStanding> each) ->
-                        each.getValue().spareBytes() <= 0)
+                Comparator.comparing(
+                        (Map.Entry<String, OriginHealth> each) -> each.getValue().spareBytes() <= 0)
                     .thenComparing(each -> each.getValue().leader())
                     .thenComparing(Map.Entry::getKey, Comparator.reverseOrder()))
             .map(Map.Entry::getKey)

@@ -1,8 +1,8 @@
 package io.tidemark.origin.tables;
 
 import io.tidemark.bulk.Bulk;
-import io.tidemark.bulk.Instalments;
-import io.tidemark.core.ChunkId;
+import io.tidemark.bulk.PartialManifests;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Holds;
 import io.tidemark.origin.control.Shipment;
@@ -18,7 +18,7 @@ final class SnapshotPrefetch {
   private final Bulk bulk;
   private final Executor loop;
   private final Consumer<ChunkId> onHandedOver;
-  private final Map<Shipment, Instalments> open = new HashMap<>();
+  private final Map<Shipment, PartialManifests> open = new HashMap<>();
   private final Set<ChunkId> instalments = new HashSet<>();
   private final Set<ChunkId> takingOver = new HashSet<>();
 
@@ -52,7 +52,7 @@ final class SnapshotPrefetch {
     }
   }
 
-  private void handOver(Instalments fetched, ChunkId snapshot) {
+  private void handOver(PartialManifests fetched, ChunkId snapshot) {
     takingOver.add(snapshot);
     fetched
         .become(snapshot)

@@ -1,7 +1,7 @@
 package io.tidemark.origin.tables;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.store.Table;
 
 /** The counts of one loaded table, as {@link Table} has them. Those of its parts add up. */

@@ -2,10 +2,10 @@ package io.tidemark.origin.tables;
 
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Groups;
-import io.tidemark.core.ShardDigests;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Versions.Staged;

@@ -2,8 +2,8 @@ package io.tidemark.origin.upgrade;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

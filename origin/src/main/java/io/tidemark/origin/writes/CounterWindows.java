@@ -3,10 +3,10 @@ package io.tidemark.origin.writes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Made;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
+import io.tidemark.core.row.Made;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.BatchPacer;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;

@@ -1,9 +1,9 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.origin.ledger.Proposal;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package io.tidemark.origin.writes;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Write;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.LedgerRoom;
 import io.tidemark.origin.ledger.Outcome;

@@ -1,6 +1,6 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.store.TableView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.tidemark.origin.writes;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
 import io.tidemark.origin.ledger.IdempotencyKey;

@@ -1,8 +1,8 @@
 package io.tidemark.origin.writes;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.store.Row;
 import io.tidemark.store.TableView;
 import java.util.Collection;

@@ -2,9 +2,9 @@ package io.tidemark.origin.writes;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.consensus.raft.EntryId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.ledger.Entry;
 import io.tidemark.origin.ledger.IdempotencyKey;

@@ -4,11 +4,11 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Made;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Write;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.core.row.Made;
 import io.tidemark.store.NotReadyException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -2,7 +2,7 @@ package io.tidemark.origin.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.consensus.raft.Status;
+import io.tidemark.consensus.raft.RaftStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -23,8 +23,8 @@ class HealthGateTest {
 
   @Test
   void aHungDiskKeepsAMemberOutThoughItTicksFromMemory() {
-    assertThat(member.review(Map.of("a", Status.HUNG_DISK), SECOND, SECOND))
-        .isEqualTo(Status.HUNG_DISK);
+    assertThat(member.review(Map.of("a", RaftStatus.HUNG_DISK), SECOND, SECOND))
+        .isEqualTo(RaftStatus.HUNG_DISK);
   }
 
   @Test

@@ -2,9 +2,9 @@ package io.tidemark.origin.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.FieldReader;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.FieldReader;
 import io.tidemark.net.SystemClock;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Proposal;

@@ -27,7 +27,7 @@ class SuccessionTest {
   private static boolean handsOver(Member leader, Member other, boolean increments) {
     Map<String, Member> members = Map.of("leader", leader, "other", other);
     var succession =
-        new Succession(
+        new LeaderTransfer(
             "leader",
             name -> members.get(name).caughtUp,
             name -> members.get(name).table,

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package io.tidemark.origin.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.version.ChunkId;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -32,27 +32,27 @@ class PlacementTest {
     Placement handedOver = now.in(Placement.Phase.HANDED_OVER);
     var complete = new Command.Place(handedOver, List.of(SNAPSHOT));
 
-    assertThatThrownBy(() -> apply(handedOver)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> apply(handedOver)).isInstanceOf(NotAllowedException.class);
     assertThatThrownBy(() -> now.apply(complete, Set.of(SNAPSHOT), true))
-        .isInstanceOf(RefusedException.class);
+        .isInstanceOf(NotAllowedException.class);
     assertThat(apply(handedOver, SNAPSHOT)).isEqualTo(handedOver);
   }
 
   @Test
   void aMoveEndsOnlyIfTheNewcomerHasAllThatIsRetained() {
     Placement moved = with(now, JOINING.moved());
-    assertThatThrownBy(() -> apply(moved)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> apply(moved)).isInstanceOf(NotAllowedException.class);
     assertThat(apply(moved, SNAPSHOT)).isEqualTo(moved);
   }
 
   @Test
   void serversChangeInNoOtherWay() {
     Placement other = with(now, new Placement.Part(0, List.of("d", "e", "c"), null));
-    assertThatThrownBy(() -> apply(other, SNAPSHOT)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> apply(other, SNAPSHOT)).isInstanceOf(NotAllowedException.class);
   }
 
   @Test
   void aLateCopyIsRefused() {
-    assertThatThrownBy(() -> apply(now, SNAPSHOT)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> apply(now, SNAPSHOT)).isInstanceOf(NotAllowedException.class);
   }
 }

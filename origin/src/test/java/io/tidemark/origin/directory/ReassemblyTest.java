@@ -2,7 +2,7 @@ package io.tidemark.origin.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Rope;
+import io.tidemark.core.codec.Rope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -14,14 +14,14 @@ class TableDirectoryTest {
   private TableDirectory directory = TableDirectory.EMPTY;
   private long index;
 
-  private static TableCommand create(int id, String name) {
-    return new TableCommand.Create(
+  private static DirectoryCommand create(int id, String name) {
+    return new DirectoryCommand.Create(
         new UUID(0, id), new TableName(name), true, false, new RateLimits(5, 0));
   }
 
   /** Every command and every state passes through its encoding. */
-  private Outcome.Reason apply(TableCommand sent) {
-    TableCommand command = TableCommand.of(sent.toProposal());
+  private Outcome.Reason apply(DirectoryCommand sent) {
+    DirectoryCommand command = DirectoryCommand.of(sent.toProposal());
     Outcome.Refused refusal = directory.refusal(command, 1000);
     if (refusal != null) {
       return refusal.reason();
@@ -37,17 +37,17 @@ class TableDirectoryTest {
   @Test
   void aDropThatReachesTheLogAfterItsTicketHasEndedOrLapsedIsRefused() {
     apply(create(1, "ids"));
-    var drop = new TableCommand.Drop(directory.tables().getFirst().logId());
+    var drop = new DirectoryCommand.Drop(directory.tables().getFirst().logId());
     var ended = new UUID(1, 1);
     var other = new UUID(1, 2);
-    apply(new TableCommand.EndTicket(ended));
-    assertThat(apply(new TableCommand.Ticketed(ended, 2000, drop)))
+    apply(new DirectoryCommand.EndTicket(ended));
+    assertThat(apply(new DirectoryCommand.Ticketed(ended, 2000, drop)))
         .isEqualTo(Outcome.Reason.TICKET_ENDED);
-    assertThat(apply(new TableCommand.Ticketed(other, 1000, drop)))
+    assertThat(apply(new DirectoryCommand.Ticketed(other, 1000, drop)))
         .isEqualTo(Outcome.Reason.TICKET_ENDED);
     assertThat(directory.tables()).hasSize(1);
 
-    assertThat(apply(new TableCommand.Ticketed(other, 2000, drop))).isNull();
+    assertThat(apply(new DirectoryCommand.Ticketed(other, 2000, drop))).isNull();
     assertThat(directory.tables()).isEmpty();
   }
 
@@ -57,14 +57,14 @@ class TableDirectoryTest {
     TableDefinition first = directory.tables().getFirst();
     assertThat(apply(create(1, "ids"))).isNull();
     assertThat(apply(create(2, "ids"))).isEqualTo(Outcome.Reason.TABLE_EXISTS);
-    apply(new TableCommand.Drop(first.logId()));
+    apply(new DirectoryCommand.Drop(first.logId()));
     apply(create(1, "ids"));
-    apply(new TableCommand.Limit(first.number(), 1L, null));
+    apply(new DirectoryCommand.Limit(first.number(), 1L, null));
     assertThat(directory.tables()).isEmpty();
     assertThat(directory.limits()).isEmpty();
 
     apply(create(3, "ids"));
-    apply(new TableCommand.Drop(first.logId()));
+    apply(new DirectoryCommand.Drop(first.logId()));
     assertThat(directory.tables())
         .singleElement()
         .matches(
@@ -86,7 +86,7 @@ class TableDirectoryTest {
       assertThat(apply(create(i, "t" + i))).isNull();
     }
     assertThat(apply(create(0, "more"))).isEqualTo(Outcome.Reason.TOO_MANY_TABLES);
-    apply(new TableCommand.Drop(directory.tables().getFirst().logId()));
+    apply(new DirectoryCommand.Drop(directory.tables().getFirst().logId()));
     assertThat(apply(create(0, "more"))).isNull();
   }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Lack;
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
-import io.tidemark.core.StateDigest;
-import io.tidemark.core.Validity;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.core.fleet.Validity;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.stream.Report;
@@ -68,8 +68,8 @@ class PeersTest {
     }
 
     @Override
-    public OriginStanding standing() {
-      return new OriginStanding(
+    public OriginHealth standing() {
+      return new OriginHealth(
           NODE_INFO,
           equals(c),
           true,
@@ -227,7 +227,7 @@ class PeersTest {
         List.of(
             new Gossip.Reports(List.of(report("x"), report("y"))),
             new Gossip.Stands(
-                new OriginStanding(
+                new OriginHealth(
                     NODE_INFO,
                     true,
                     true,

@@ -6,12 +6,12 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.CursorBook;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.PlainLayout;
-import io.tidemark.core.Standing;
-import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.CursorBook;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.TakeoverStatus;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +65,7 @@ class CursorsTest {
         .orElse(new Proposal.Retire(name));
   }
 
-  private static Proposal copy(TestLedger log, Standing there) {
+  private static Proposal copy(TestLedger log, TakeoverStatus there) {
     long at = log.ledger.offset(Copy.SOURCE);
     var own = new IdempotencyKey.Offsets(Copy.SOURCE, at, at + 1, 0, "");
     var claim = new IdempotencyKey.Copied(own, List.of(), List.of(), false, List.of(there), 0);
@@ -78,7 +78,7 @@ class CursorsTest {
     log.apply(
         new Proposal.Save(
             new IdempotencyKey.Offsets("t", -1, -1, 0, ""), List.of(), false, List.of()));
-    log.apply(copy(log, new Standing("t", "f", 0, 0, -1)), numbered("w", 1, 1, ONE));
+    log.apply(copy(log, new TakeoverStatus("t", "f", 0, 0, -1)), numbered("w", 1, 1, ONE));
     var book = new CursorBook(log.ledger.cursors(1));
     log.apply(new Proposal.Retire(Copy.SOURCE));
     log.apply(numbered("w", 2, 2, ONE));
@@ -138,7 +138,7 @@ class CursorsTest {
           switch (random.nextInt(14)) {
             case 11 -> new Proposal.Proof("f" + name, List.of(name, "silent"), Moment.NONE);
             case 12 -> new Proposal.Retire(random.nextBoolean() ? "f" + name : Copy.SOURCE);
-            case 13 -> copy(steady, new Standing(name, "f", random.nextInt(3), 0, -1));
+            case 13 -> copy(steady, new TakeoverStatus(name, "f", random.nextInt(3), 0, -1));
             case 9 -> junk(name, known == null ? -1 : known.offset());
             case 10 -> replay(steady, name);
             case 0 -> new Proposal.Retire(name);

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Features;
-import io.tidemark.core.RowEditor;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.row.RowEditor;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Unusable;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.tidemark.origin.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.upgrade.Released;

@@ -3,10 +3,10 @@ package io.tidemark.origin.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.PositionalCursors;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.PositionalCursors;
 import io.tidemark.origin.control.ControlState;
 import java.io.IOException;
 import java.util.HexFormat;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Features;
-import io.tidemark.core.Made;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.row.Made;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.origin.ledger.WindowSite.Count;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,7 +2,7 @@ package io.tidemark.origin.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

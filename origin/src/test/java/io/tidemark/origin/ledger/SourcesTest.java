@@ -3,12 +3,12 @@ package io.tidemark.origin.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Span;
-import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Span;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.HexFormat;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Features;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Cursors;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

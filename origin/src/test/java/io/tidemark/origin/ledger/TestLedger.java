@@ -3,10 +3,10 @@ package io.tidemark.origin.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.origin.ledger.Outcome.Reason;
 import java.util.ArrayList;
 import java.util.List;

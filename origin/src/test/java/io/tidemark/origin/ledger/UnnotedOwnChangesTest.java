@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.Span;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Span;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package io.tidemark.origin.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,7 +57,7 @@ class TableChoresTest {
 
   @Test
   void aRollbackThatFailsIsAProblemUntilItIsNoLongerDue() {
-    rollbackFails(new RefusedException("no_room", "make room"));
+    rollbackFails(new NotAllowedException("no_room", "make room"));
     assertThat(chores.problem()).contains("cannot roll back", "make room");
     assertThat(chores.rollback(() -> CompletableFuture.completedFuture(null)).get()).isCompleted();
     assertThat(chores.problem()).isNull();
@@ -66,7 +66,7 @@ class TableChoresTest {
 
   @Test
   void aRollbackThatALaterBuildOvertookIsNoTrouble() {
-    rollbackFails(new RefusedException("not_needed", "a later build has replaced it"));
+    rollbackFails(new NotAllowedException("not_needed", "a later build has replaced it"));
     assertThat(chores.problem()).isNull();
     assertThat(offers).isEmpty();
   }

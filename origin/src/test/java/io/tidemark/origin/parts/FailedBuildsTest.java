@@ -2,9 +2,9 @@ package io.tidemark.origin.parts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.control.Hold;

@@ -3,15 +3,15 @@ package io.tidemark.origin.parts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.MissingFeatureException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Point;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.MissingFeatureException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.tables.SweepStep;
 import io.tidemark.origin.tables.TableFigures;
 import io.tidemark.origin.writes.FoundRow;
@@ -48,14 +48,14 @@ class MessagesTest {
           new Ask.Seal(1, KEY),
           new Ask.End(1));
 
-  private static final List<Reply> REPLIES =
+  private static final List<ServerReply> REPLIES =
       List.of(
-          new Reply.Hello(new Node("s", Role.TABLE_SERVER, "z", "s:1", "")),
-          new Reply.Done(),
-          new Reply.Failed("no"),
-          new Reply.Stands(
+          new ServerReply.Hello(new Node("s", Role.TABLE_SERVER, "z", "s:1", "")),
+          new ServerReply.Done(),
+          new ServerReply.Failed("no"),
+          new ServerReply.Stands(
               List.of(
-                  new PartStanding(
+                  new PartStatus(
                       3,
                       true,
                       4,
@@ -63,23 +63,23 @@ class MessagesTest {
                       Set.of(ID),
                       List.of(new TableFigures(1, 2, 3, 4, 5, 6)),
                       Map.of(1L, 0L),
-                      List.of(new PartStanding.Vote(1, 4, Collections.nCopies(4, DIGEST))),
+                      List.of(new PartStatus.Vote(1, 4, Collections.nCopies(4, DIGEST))),
                       ID)),
               "full",
               true),
-          new Reply.Found(
+          new ServerReply.Found(
               List.of(
                   new FoundRow(1, 2, 3, true, KEY),
                   new FoundRow(1, 2, 0, false, new byte[0]),
                   new FoundRow(1, 2, 0, false, null))),
-          new Reply.Swept(new SweepStep(4096, true)),
-          new Reply.Paused(1, 2),
-          new Reply.Reached(DIGEST, -5, null),
-          new Reply.Reached(DIGEST, 5, DIGEST),
-          new Reply.ShardsDigested(List.of(DIGEST), 1, 2),
-          new Reply.Written(
+          new ServerReply.Swept(new SweepStep(4096, true)),
+          new ServerReply.Paused(1, 2),
+          new ServerReply.Reached(DIGEST, -5, null),
+          new ServerReply.Reached(DIGEST, 5, DIGEST),
+          new ServerReply.ShardsDigested(List.of(DIGEST), 1, 2),
+          new ServerReply.Written(
               List.of(new Manifest(null, List.of(new Manifest.Chunk(ID, 1, 2, 0, 256))))),
-          new Reply.Sealed(ID));
+          new ServerReply.Sealed(ID));
 
   @Test
   void eachArrivesAsItWasSent() {
@@ -87,9 +87,11 @@ class MessagesTest {
       var sent = new Ask.Sent(1, -2, ask);
       assertThat(Ask.Sent.fromBytes(sent.toBytes())).usingRecursiveComparison().isEqualTo(sent);
     }
-    for (Reply reply : REPLIES) {
-      var sent = new Reply.Sent(1, reply);
-      assertThat(Reply.Sent.fromBytes(sent.toBytes())).usingRecursiveComparison().isEqualTo(sent);
+    for (ServerReply reply : REPLIES) {
+      var sent = new ServerReply.Sent(1, reply);
+      assertThat(ServerReply.Sent.fromBytes(sent.toBytes()))
+          .usingRecursiveComparison()
+          .isEqualTo(sent);
     }
   }
 
@@ -99,8 +101,9 @@ class MessagesTest {
     for (int round = 0; round < 500; round++) {
       ASKS.forEach(
           ask -> readDamaged(new Ask.Sent(1, 2, ask).toBytes(), Ask.Sent::fromBytes, random));
-      REPLIES.forEach(
-          reply -> readDamaged(new Reply.Sent(1, reply).toBytes(), Reply.Sent::fromBytes, random));
+      REPLIES.forEach(reply ->
+          readDamaged(
+              new ServerReply.Sent(1, reply).toBytes(), ServerReply.Sent::fromBytes, random));
     }
   }
 

@@ -3,7 +3,7 @@ package io.tidemark.origin.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Lack;
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

@@ -11,26 +11,26 @@ import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tags;
-import io.tidemark.core.VersionChain;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Terms;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import io.tidemark.simkit.LogHead;
@@ -453,7 +453,7 @@ class OriginTablesTest {
               }
 
               @Override
-              public OriginStanding standing() {
+              public OriginHealth standing() {
                 throw new UnsupportedOperationException();
               }
 

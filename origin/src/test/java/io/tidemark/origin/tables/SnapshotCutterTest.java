@@ -2,16 +2,16 @@ package io.tidemark.origin.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.NodeInfo;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.origin.fleet.OriginHealth;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SnapshotCutterTest {
-  private static OriginStanding standing(boolean leader, long spareBytes) {
-    return new OriginStanding(
+  private static OriginHealth standing(boolean leader, long spareBytes) {
+    return new OriginHealth(
         NodeInfo.own(null),
         leader,
         true,

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Ballot;
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.LogEntry;
 import io.tidemark.consensus.raft.Settings;
 import io.tidemark.consensus.raft.Stored;
-import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.io.Disk;
 import io.tidemark.net.FileDisk;
 import io.tidemark.simkit.SimHost;
@@ -159,7 +159,7 @@ class RatisImportTest {
     try (Journal journal = opened.journal()) {
       EntryId last = opened.stored().last();
       journal.write(
-          new Write.OfEntries(last, List.of(new LogEntry(last.term(), new byte[] {1})), -1));
+          new DiskWrite.OfEntries(last, List.of(new LogEntry(last.term(), new byte[] {1})), -1));
     }
     Files.delete(origin.resolve("journal/ballot"));
     importInto(disk);

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.ledger.Entry;

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.RowDraft;
-import io.tidemark.core.RowEditor;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
+import io.tidemark.core.row.RowDraft;
+import io.tidemark.core.row.RowEditor;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;

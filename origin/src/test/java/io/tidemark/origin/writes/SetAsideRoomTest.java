@@ -2,7 +2,7 @@ package io.tidemark.origin.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.IdempotencyKey.Offsets;
 import io.tidemark.origin.ledger.Proposal;

@@ -1,8 +1,8 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.core.Change;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Stamp;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;

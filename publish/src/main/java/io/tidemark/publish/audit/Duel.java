@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tidemark.publish.audit.Rival.Prior;
 import io.tidemark.publish.audit.Trace.Kind;
 import io.tidemark.publish.audit.Trace.Value;
-import io.tidemark.publish.build.EncodedRow;
+import io.tidemark.publish.rows.EncodedRow;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

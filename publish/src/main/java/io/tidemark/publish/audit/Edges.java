@@ -2,8 +2,8 @@ package io.tidemark.publish.audit;
 
 import io.tidemark.core.Change;
 import io.tidemark.publish.audit.Trace.Kind;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Stamp;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;

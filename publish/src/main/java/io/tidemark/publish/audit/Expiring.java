@@ -1,8 +1,8 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.row.Deadlines;
 import java.time.Duration;
 import java.time.Instant;
 

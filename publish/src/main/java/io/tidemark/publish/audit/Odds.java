@@ -1,7 +1,7 @@
 package io.tidemark.publish.audit;
 
-import io.tidemark.publish.build.BuiltRows;
-import io.tidemark.publish.build.EncodedRow;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.upload.BuiltRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

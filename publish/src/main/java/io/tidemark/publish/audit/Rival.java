@@ -1,8 +1,8 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.api.publish.Guess;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Stamp;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -46,6 +46,6 @@ record Rival(
                 > fits.getOrDefault(stamp.axis(change), stamp.end(stamp.axis(change))),
         first,
         fits,
-        Verdict.explain(fits, stamp) + " (" + sign + ")");
+        AuditVerdict.explain(fits, stamp) + " (" + sign + ")");
   }
 }

@@ -6,9 +6,9 @@ import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.audit.Rival.Prior;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.log.Stamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -165,7 +165,7 @@ public record Rivals(
                 position,
                 wasRead(cut) ? ", which was read" : "",
                 stamp().at(),
-                Verdict.harm(position < stamp().at())));
+                AuditVerdict.harm(position < stamp().at())));
   }
 
   /** Whether a typed position that is no cut lies a few changes from one that was read. */

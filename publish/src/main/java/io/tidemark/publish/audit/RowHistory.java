@@ -3,13 +3,13 @@ package io.tidemark.publish.audit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
-import io.tidemark.publish.build.EncodedRow;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.core.row.RowEditor;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.rows.EncodedRow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

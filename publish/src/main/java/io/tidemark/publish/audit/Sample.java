@@ -1,15 +1,15 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.publish.build.BuiltRows;
-import io.tidemark.publish.build.EncodedRow;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.KeyFilter;
 import io.tidemark.publish.build.LiveRows;
-import io.tidemark.publish.build.Log;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Stamp;
-import io.tidemark.publish.build.Workers;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.KeyFilter;
+import io.tidemark.publish.upload.BuiltRows;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Workers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

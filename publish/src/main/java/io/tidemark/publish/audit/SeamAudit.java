@@ -3,13 +3,13 @@ package io.tidemark.publish.audit;
 import static java.util.Comparator.comparingDouble;
 
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.publish.build.BuiltRows;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LiveRows;
-import io.tidemark.publish.build.Log;
-import io.tidemark.publish.build.Logged;
-import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.Workers;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.upload.BuiltRows;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Workers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +35,7 @@ public record SeamAudit(
   private static final long READ_BYTES = 256 << 20;
 
   /** Audits against the log after {@code logAfter}, which the caller holds. */
-  public Verdict run(Rivals known, long logAfter, long head) {
+  public AuditVerdict run(Rivals known, long logAfter, long head) {
     Seam seam = known.seam();
     List<Rival> rivals = known.all(head);
     var witnesses = new Witnesses(this, seam, rivals, logAfter, known.last(head), head);
@@ -50,9 +50,9 @@ public record SeamAudit(
         new Search(this, known.vouched() || known.isFirstCut()).run(seam, logAfter, head);
     // A rival names the cause, but only the search can say that the build stands somewhere else.
     if (lost.isPresent() && agrees(lost.get().rival(), search.fits())) {
-      return Verdict.lostTo(lost.get().rival());
+      return AuditVerdict.lostTo(lost.get().rival());
     } else if (!search.fits().isEmpty()) {
-      return Verdict.fitting(search.fits(), seam.stamp());
+      return AuditVerdict.fitting(search.fits(), seam.stamp());
     }
     List<Rival> found = known.vouched() ? List.of() : searched(known, witnesses, search, head);
     List<Duel> more =
@@ -63,9 +63,9 @@ public record SeamAudit(
     return all.stream()
         .filter(duel -> duel.provesRival() || duel.isLostByDefault())
         .findFirst()
-        .map(duel -> Verdict.lostTo(duel.rival()))
+        .map(duel -> AuditVerdict.lostTo(duel.rival()))
         .orElseGet(() ->
-            Verdict.passed(
+            AuditVerdict.passed(
                 search.near()
                     && all.stream().allMatch(duel -> duel.score() <= 0)
                     && witnesses.edges.exact(witnesses.traces)));

@@ -1,8 +1,8 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.log.Stamp;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.tidemark.publish.audit;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.TagCursor;
-import io.tidemark.publish.build.EncodedRow;
+import io.tidemark.publish.rows.EncodedRow;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

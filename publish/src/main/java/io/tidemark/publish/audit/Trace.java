@@ -2,7 +2,7 @@ package io.tidemark.publish.audit;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.TagCursor;
-import io.tidemark.publish.build.Logged;
+import io.tidemark.publish.log.Logged;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.tidemark.publish.audit;
 
 import io.tidemark.api.publish.Guess;
-import io.tidemark.publish.build.Stamp;
+import io.tidemark.publish.log.Stamp;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,7 +12,7 @@ public final class WrongStampException extends RuntimeException {
 
   private final transient Map<String, Long> fits;
 
-  public WrongStampException(Verdict verdict, Guess wayOn) {
+  public WrongStampException(AuditVerdict verdict, Guess wayOn) {
     super(
         "the seam audit failed: "
             + verdict.refusal()

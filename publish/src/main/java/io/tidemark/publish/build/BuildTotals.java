@@ -1,16 +1,18 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
 import io.tidemark.core.Groups;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.work.Job;
 import java.util.Collection;
 import java.util.Objects;
 
 /** What some rows amount to. */
 public record BuildTotals(long rows, long bytes, GroupDigests groups) {
-  static final BuildTotals ZERO = new BuildTotals(0, 0, GroupDigests.ZERO);
+  public static final BuildTotals ZERO = new BuildTotals(0, 0, GroupDigests.ZERO);
 
   static BuildTotals of(Collection<EncodedRow> rows) {
     var sums = new GroupDigests.Sums();
@@ -53,7 +55,7 @@ public record BuildTotals(long rows, long bytes, GroupDigests groups) {
     return new BuildTotals(rows - other.rows, bytes - other.bytes, groups.minus(other.groups));
   }
 
-  BuildTotals plus(BuildTotals other) {
+  public BuildTotals plus(BuildTotals other) {
     return new BuildTotals(rows + other.rows, bytes + other.bytes, groups.plus(other.groups));
   }
 }

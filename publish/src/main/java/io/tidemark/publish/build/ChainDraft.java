@@ -1,16 +1,20 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Footprint;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.Footprint;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.ledger.Premises;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.merge.Found;
+import io.tidemark.publish.roll.StoredChunks;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,10 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Published;
+import io.tidemark.publish.roll.StoredChunks;
+import io.tidemark.publish.work.Job;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,17 +1,18 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Entrance;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.publish.work.Job;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +86,7 @@ final class Committer implements AutoCloseable {
       try {
         stranded = false;
         return job.await(versions.commit(version, premises, ticket));
-      } catch (RefusedException e) {
+      } catch (NotAllowedException e) {
         stranded = true;
         // A caller that is still there can open another.
         if (ticket == null || !e.code().equals(Proposal.Ticketed.LATE.reason().code())) {

@@ -1,11 +1,13 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Digest;
-import io.tidemark.core.GroupDigests;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.GroupDigests;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.Pinned;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,16 @@ package io.tidemark.publish.build;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.RowChunk;
 import io.tidemark.publish.build.DeltaTask.Limit;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.merge.Divergence;
+import io.tidemark.publish.merge.Findings;
+import io.tidemark.publish.roll.RollForward;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Keys;
+import io.tidemark.publish.rows.RowSource;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Weight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -139,8 +149,8 @@ final class DeltaPass {
     output.join(part.rest());
     double share = (double) ++partitions / Partitions.COUNT;
     seenBytes = output.bytesOf(part.partition() + 1);
-    boolean tooMany = difference.rows() > 1.2 * share * limit.rows();
-    boolean tooLong = seenBytes > 1.2 * share * limit.bytes();
+    boolean tooMany = difference.rows() > margin(partitions) * share * limit.rows();
+    boolean tooLong = seenBytes > margin(partitions) * share * limit.bytes();
     if (difference.rows() >= TELLING_ROWS
         && (tooMany
             || (tooLong && (partitions >= TELLING_PARTITIONS || seenBytes > TELLING_BYTES)))) {
@@ -148,6 +158,15 @@ final class DeltaPass {
     } else if (!tooMany && !tooLong && (seenBytes > 0 || difference.rows() < TELLING_ROWS)) {
       promising.complete(true);
     }
+  }
+
+  /**
+   * By what factor so many partitions must pass their share of a limit to show that the whole will.
+   * It shrinks as they add up, or a delta a little too large would be written to its end for
+   * nothing. One that is misjudged lies so near the limit that it would have saved little.
+   */
+  static double margin(int partitions) {
+    return 1 + 0.2 * TELLING_PARTITIONS / Math.max(TELLING_PARTITIONS, partitions);
   }
 
   /** What a whole delta would come to, by the partitions so far. */

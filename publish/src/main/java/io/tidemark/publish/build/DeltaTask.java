@@ -1,6 +1,10 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
+import io.tidemark.publish.merge.Divergence;
+import io.tidemark.publish.merge.Findings;
+import io.tidemark.publish.roll.RollForward;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,11 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.publish.content.TagTally;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.RowDelta;
+import io.tidemark.publish.rows.Rows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

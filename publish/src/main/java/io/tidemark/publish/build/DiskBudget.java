@@ -1,7 +1,8 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Groups;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
+import io.tidemark.publish.work.RoomClaims;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,7 +12,7 @@ import java.nio.file.Path;
  * What a new version may take on disk. Every origin copies it, and keeps the one before for the
  * retention, so one that takes a majority below their reserve would stop writes for that long.
  */
-final class DiskBudget implements AutoCloseable {
+public final class DiskBudget implements AutoCloseable {
   /** Left for the journal, so that a build never fills a disk to the brim. */
   private static final long LAST_BYTES = 2 << 20;
 
@@ -36,7 +37,7 @@ final class DiskBudget implements AutoCloseable {
     claim = site.room().open(sharedBytes);
   }
 
-  static long freeBytes(Path scratch) {
+  public static long freeBytes(Path scratch) {
     File folder = scratch.toAbsolutePath().toFile();
     while (!folder.exists()) {
       // A table's folders are made at their first use.
@@ -72,12 +73,12 @@ final class DiskBudget implements AutoCloseable {
   void check(long bytes) {
     boolean writable = sharedBytes > 0;
     if (!groups.isAll() && !allows(bytes)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "no_room",
           "nothing was published: the table server that builds groups %s needs about %d MiB or more for them, and has %d MiB beside its other groups and builds. Make room there"
               .formatted(groups, Math.ceilDiv(bytes, 1 << 20), sharedBytes >> 20));
     } else if (bytes > (writable ? sharedBytes : ownBytes)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "no_room",
           "nothing was published: the new version needs about %d MiB or more on each origin's disk, and a majority has %d MiB above its reserve. Make room there"
               .formatted(Math.ceilDiv(bytes, 1 << 20), Math.max(0, sharedBytes) >> 20));
@@ -86,7 +87,7 @@ final class DiskBudget implements AutoCloseable {
       throw new UncheckedIOException(
           new IOException("this origin's disk has too little room for the build"));
     } else if (writable && !claims(bytes)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "no_room",
           "nothing was published: other builds need the room that the origins' disks have above their reserve. Make room there");
     }

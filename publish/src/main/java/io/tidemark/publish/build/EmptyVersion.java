@@ -1,6 +1,9 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.origin.control.Terms;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.merge.Descent;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.List;
 

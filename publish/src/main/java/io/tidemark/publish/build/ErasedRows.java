@@ -2,6 +2,12 @@ package io.tidemark.publish.build;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
+import io.tidemark.publish.erasure.StoredErasures;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.roll.RollForward;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -78,7 +84,7 @@ public final class ErasedRows {
   }
 
   /** Corrects one partition of a new version, once it and its base are at the list's position. */
-  void correct(int partition, Rows next, @Nullable Rows base, RollForward log) {
+  public void correct(int partition, Rows next, @Nullable Rows base, RollForward log) {
     if (list == null) {
       return;
     } else if (base != null) {

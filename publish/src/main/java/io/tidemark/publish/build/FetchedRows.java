@@ -2,10 +2,12 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.origin.tables.ReadState;
 import io.tidemark.origin.tables.TableRows;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.work.Job;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +35,7 @@ public record FetchedRows(TableRows table, Versions versions) implements LiveRow
           }
           return new LiveRows.State(state.position(), rows);
         }
-      } catch (RefusedException tooLarge) {
+      } catch (NotAllowedException tooLarge) {
         // The audit then does without counters.
         return null;
       }

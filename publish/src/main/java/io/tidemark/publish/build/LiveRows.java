@@ -2,6 +2,8 @@ package io.tidemark.publish.build;
 
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.work.Job;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;

@@ -1,9 +1,11 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Hold;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Versions;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.work.Job;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -44,7 +46,7 @@ public final class LogLease implements AutoCloseable {
     for (int attempt = 1; ; attempt++) {
       try {
         return job.await(hold(site.catalog().logAfter())).position();
-      } catch (RefusedException e) {
+      } catch (NotAllowedException e) {
         // The log was trimmed just now, and the refusal has brought the catalog up to date.
         if (attempt == ATTEMPTS) {
           throw e;

@@ -1,7 +1,7 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.PublishResult;
-import io.tidemark.core.Footprint;
+import io.tidemark.core.version.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /**

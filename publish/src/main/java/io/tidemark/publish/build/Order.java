@@ -1,7 +1,10 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Pinned;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.merge.Descent;
+import io.tidemark.publish.work.Weight;
 import org.jspecify.annotations.Nullable;
 
 /**

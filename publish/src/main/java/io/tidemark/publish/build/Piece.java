@@ -1,7 +1,10 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.publish.merge.BuildEdits;
+import io.tidemark.publish.merge.Findings;
+import io.tidemark.publish.work.Job;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Share} keeps of a draft until it is committed or given up. One task at a time. */
 final class Piece implements Closeable {
-  /** The index of the output that records a build's {@link Edits}. */
+  /** The index of the output that records a build's {@link BuildEdits}. */
   static final int EDITS = -1;
 
   final DiskBudget room;

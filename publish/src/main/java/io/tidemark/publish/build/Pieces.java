@@ -2,12 +2,14 @@ package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.publish.merge.Found;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

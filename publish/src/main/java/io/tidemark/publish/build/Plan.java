@@ -1,5 +1,11 @@
 package io.tidemark.publish.build;
 
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.merge.Descent;
+import io.tidemark.publish.roll.RollForward;
+import io.tidemark.publish.rows.RowSource;
+import io.tidemark.publish.work.Job;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sorted the log since the seam, as far as the caller has sorted it already
  * @param lead answers for the rest of the table, and of the log
  */
-record Plan(
+public record Plan(
     long number,
     RowSource rows,
     Seam seam,
@@ -29,7 +35,7 @@ record Plan(
    */
   public record Kin(long version, @Nullable Long position) {}
 
-  boolean isChangedOnly() {
+  public boolean isChangedOnly() {
     return kin != null && kin.position() == null;
   }
 

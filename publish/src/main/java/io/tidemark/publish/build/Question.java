@@ -1,10 +1,12 @@
 package io.tidemark.publish.build;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.log.Seam;
 
 /** What a {@link Share} cannot tell from its own groups. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-sealed interface Question {
+public sealed interface Question {
   /** See {@link Log#timeAt}. */
   record TimeAt(long position) implements Question {}
 

@@ -1,12 +1,16 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Versions;
+import io.tidemark.publish.merge.Found;
+import io.tidemark.publish.roll.StoredChain;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,18 +2,22 @@ package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.Versions;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.merge.Descent;
+import io.tidemark.publish.roll.StoredChunks;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -62,9 +66,9 @@ public final class Rollback {
   public Published commit() throws IOException {
     try {
       return make();
-    } catch (RefusedException e) {
+    } catch (NotAllowedException e) {
       if (rolled && site.versions().isLost(chain.snapshot().manifest())) {
-        throw new RefusedException("version_moved", "a rolled snapshot was lost: try again");
+        throw new NotAllowedException("version_moved", "a rolled snapshot was lost: try again");
       }
       throw e;
     }
@@ -84,8 +88,8 @@ public final class Rollback {
     Draft built;
     try {
       built = withRows(chain, order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
-    } catch (RefusedException | UncheckedIOException e) {
-      if (!extensible || (e instanceof RefusedException own && !own.code().equals("no_room"))) {
+    } catch (NotAllowedException | UncheckedIOException e) {
+      if (!extensible || (e instanceof NotAllowedException own && !own.code().equals("no_room"))) {
         throw e;
       }
       LOG.info("the rollback gets no snapshot of its own: {}", e.getMessage());
@@ -115,7 +119,7 @@ public final class Rollback {
         readBack();
       }
       return false;
-    } catch (RefusedException damaged) {
+    } catch (NotAllowedException damaged) {
       return true;
     }
   }
@@ -138,7 +142,7 @@ public final class Rollback {
   private @Nullable Pinned pin() {
     try {
       return inMemory ? crew.pin(terms.rollbackOf(), 0, job) : null;
-    } catch (RefusedException gone) {
+    } catch (NotAllowedException gone) {
       inMemory = false;
       return null;
     }

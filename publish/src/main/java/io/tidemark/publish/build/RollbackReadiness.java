@@ -1,12 +1,14 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Features;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Versions;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Workers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -81,7 +83,7 @@ public final class RollbackReadiness implements AutoCloseable {
           && from.manifests().stream().noneMatch(versions::isLost)) {
         roll(version, from, Math.min(head, start + MOST_STEPS * due));
       }
-    } catch (CancellationException | RefusedException e) {
+    } catch (CancellationException | NotAllowedException e) {
       // Such as for lack of room. A rollback then only takes longer.
       LOG.info("the version before is not rolled forward: {}", e.getMessage());
     }

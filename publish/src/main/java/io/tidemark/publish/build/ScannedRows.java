@@ -1,7 +1,12 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.core.HeldChunk;
+import io.tidemark.core.row.HeldChunk;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Keys;
+import io.tidemark.publish.rows.RowSource;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Weight;
 import io.tidemark.store.Scan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,16 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.UploadBlock;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.KeyFilter;
+import io.tidemark.publish.rows.NameSample;
+import io.tidemark.publish.upload.BuiltRows;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Weight;
+import io.tidemark.publish.work.Workers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

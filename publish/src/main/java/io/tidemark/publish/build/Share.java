@@ -2,7 +2,14 @@ package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Failures;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
+import io.tidemark.publish.roll.StoredChain;
+import io.tidemark.publish.rows.Keys;
+import io.tidemark.publish.rows.RowSource;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.upload.Intake;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Weight;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -18,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * a table server. It keeps what lasts from one {@link Task} to the next, and decides nothing. Tasks
  * may run side by side, and none does once it is closed.
  */
-final class Share implements Closeable {
+public final class Share implements Closeable {
   final Lead lead;
 
   /** Stops what goes on between tasks. */
@@ -30,7 +37,7 @@ final class Share implements Closeable {
   private final Map<VersionChain, StoredChain> chains = new HashMap<>();
   private volatile @Nullable Intake intake;
 
-  Share(Lead lead, Scans scans, Intake.Head start, Job job) {
+  public Share(Lead lead, Scans scans, Intake.Head start, Job job) {
     this.lead = lead;
     this.scans = scans;
     this.start = start;
@@ -42,11 +49,11 @@ final class Share implements Closeable {
   }
 
   /** Null unless it has been opened for an upload. */
-  @Nullable Intake intakeIfAny() {
+  public @Nullable Intake intakeIfAny() {
     return intake;
   }
 
-  Intake intake() {
+  public Intake intake() {
     return Objects.requireNonNull(intake, "this build has no upload");
   }
 

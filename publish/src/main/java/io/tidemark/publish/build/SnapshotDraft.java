@@ -1,14 +1,16 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Footprint;
-import io.tidemark.core.Manifest;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.version.Footprint;
+import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.ledger.Premises;
+import io.tidemark.publish.merge.Found;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

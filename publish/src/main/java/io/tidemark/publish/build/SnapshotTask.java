@@ -1,6 +1,10 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.ChunkId;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.merge.Findings;
+import io.tidemark.publish.roll.RollForward;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

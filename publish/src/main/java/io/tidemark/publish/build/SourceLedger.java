@@ -1,9 +1,9 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.SourcePast;
-import io.tidemark.core.Span;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.SourcePast;
+import io.tidemark.core.source.Span;
 import io.tidemark.origin.ledger.Gate;
 import java.util.HashMap;
 import java.util.List;

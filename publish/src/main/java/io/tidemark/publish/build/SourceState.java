@@ -1,7 +1,7 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Span;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Span;
 import java.util.List;
 import java.util.Map;
 

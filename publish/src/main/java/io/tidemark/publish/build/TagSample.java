@@ -3,6 +3,8 @@ package io.tidemark.publish.build;
 import io.tidemark.core.TagCursor;
 import io.tidemark.publish.content.TagTally;
 import io.tidemark.publish.content.Tallier;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

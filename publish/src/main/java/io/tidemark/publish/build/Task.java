@@ -1,21 +1,23 @@
 package io.tidemark.publish.build;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Manifest;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.VersionChain;
+import io.tidemark.publish.roll.StoredChain;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.function.Consumer;
 
 /**
  * One step of a build, which a {@link Share} does for its groups. It and its results are records
- * that {@link Wire} can carry.
+ * that {@code Wire} can carry.
  *
  * @param <R> what it gives, any number of times
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-sealed interface Task<R>
+public sealed interface Task<R>
     permits UploadTask,
         SnapshotTask,
         DeltaTask,

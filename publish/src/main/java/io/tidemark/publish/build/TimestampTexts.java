@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.TagCursor;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Published;
+import io.tidemark.publish.roll.StoredChain;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;

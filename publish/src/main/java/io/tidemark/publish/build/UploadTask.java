@@ -1,7 +1,16 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Deadlines;
-import io.tidemark.core.Digest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.Deadlines;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.NameSample;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.upload.BuiltRows;
+import io.tidemark.publish.upload.Intake;
+import io.tidemark.publish.upload.UploadedRows;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Weight;
+import io.tidemark.publish.work.Workers;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** What the origin asks about an upload. */
-sealed interface UploadTask<R> extends Task<R> {
+public sealed interface UploadTask<R> extends Task<R> {
   /** Has a share take rows, and meanwhile sort the log up to the head. */
   record Open(int uploaders, boolean changedOnly, long head) implements UploadTask<Void> {
     @Override

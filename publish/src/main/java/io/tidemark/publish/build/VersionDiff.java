@@ -2,12 +2,16 @@ package io.tidemark.publish.build;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.TagReport;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.content.Tallier;
+import io.tidemark.publish.roll.StoredChain;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,7 +54,7 @@ public record VersionDiff(
             .history()
             .get(version)
             .orElseThrow(() ->
-                new RefusedException(
+                new NotAllowedException(
                     "no_such_version",
                     "there is no version %d: see `tidemark versions`".formatted(version)));
     return Stream.concat(
@@ -60,7 +64,7 @@ public record VersionDiff(
                 .map(Past.Era::chain))
         .findFirst()
         .orElseThrow(() ->
-            new RefusedException(
+            new NotAllowedException(
                 "version_gone",
                 "version %d is no longer stored. Those that were live since version %d are"
                     .formatted(

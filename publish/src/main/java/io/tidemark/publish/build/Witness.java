@@ -1,7 +1,15 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Digest;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.roll.RollForward;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Keys;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.Spill;
+import io.tidemark.publish.work.Weight;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;

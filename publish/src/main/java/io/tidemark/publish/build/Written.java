@@ -1,6 +1,6 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.Manifest;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,6 +1,8 @@
 package io.tidemark.publish.build;
 
-import io.tidemark.core.Manifest;
+import io.tidemark.core.version.Manifest;
+import io.tidemark.publish.merge.BuildEdits;
+import io.tidemark.publish.merge.Found;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What one pass over some partitions gave.
  *
  * @param outputs by the indexes that its {@link Piece} gives them
- * @param edits the chunks of its {@link Edits}, if it records any
+ * @param edits the chunks of its {@link BuildEdits}, if it records any
  */
 record Yield(List<Written> outputs, Found found, @Nullable List<Manifest.Chunk> edits) {
   Yield plus(Yield other) {

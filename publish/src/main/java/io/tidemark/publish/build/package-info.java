@@ -1,5 +1,5 @@
 /**
- * Makes a version: spills rows and log by partition, rolls forward, and writes the snapshot and
- * deltas. Blocks; the work is led by one thread.
+ * Makes a version: divides the work into shares, writes the snapshot and deltas, and commits them.
+ * Blocks; the work is led by one thread.
  */
 package io.tidemark.publish.build;

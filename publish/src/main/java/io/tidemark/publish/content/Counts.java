@@ -1,9 +1,9 @@
 package io.tidemark.publish.content;
 
 import io.tidemark.api.publish.TagReport;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.tidemark.publish.content;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;

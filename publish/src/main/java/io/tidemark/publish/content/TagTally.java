@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.TagReport;
 import io.tidemark.api.status.Words;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.formats.BytesJson;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -3,10 +3,10 @@ package io.tidemark.publish.content;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.api.publish.TagReport;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.formats.BytesJson;
 import java.time.Instant;
 import java.util.ArrayList;

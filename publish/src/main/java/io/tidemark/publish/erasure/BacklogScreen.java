@@ -5,8 +5,8 @@ import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
 import io.tidemark.core.Change;
-import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Proposal;
@@ -77,9 +77,14 @@ public final class BacklogScreen {
     }
     String sender =
         save.claim() instanceof IdempotencyKey.Offsets claim ? claim.source() : feed.name();
-    boolean behind = Write.count(save.parts()) > 0 && lagNanos.applyAsLong(feed) > BEHIND.toNanos();
-    Supplier<CompletableFuture<T>> handOn = () -> next.apply(filter(save, feed, behind));
-    return behind || lastInLine.containsKey(sender) ? inTurn(sender, handOn) : handOn.get();
+    boolean seemsBehind = Write.count(save.parts()) > 0 && isBehind(feed);
+    Supplier<CompletableFuture<T>> handOn =
+        () -> next.apply(seemsBehind ? filterCaughtUp(save, feed) : filter(save, feed, false));
+    return seemsBehind || lastInLine.containsKey(sender) ? inTurn(sender, handOn) : handOn.get();
+  }
+
+  private boolean isBehind(Feed feed) {
+    return lagNanos.applyAsLong(feed) > BEHIND.toNanos();
   }
 
   private <T> CompletableFuture<T> inTurn(String sender, Supplier<CompletableFuture<T>> handOn) {
@@ -110,12 +115,16 @@ public final class BacklogScreen {
     };
   }
 
+  /** It may be this origin that is behind, and has yet to apply the feed's latest proofs. */
+  private Proposal filterCaughtUp(Proposal.Save save, Feed earlier) {
+    catchUp.run();
+    Feed feed = feedOf(save.claim()).orElse(earlier);
+    return filter(save, feed, isBehind(feed));
+  }
+
   private Proposal filter(Proposal.Save save, Feed feed, boolean behind) {
     MissedErasures missed = missedBy(feed, passed.applyAsLong(feed));
     Proposal screened = save;
-    if (behind) {
-      catchUp.run();
-    }
     if (behind && site.erasures().state().last() > missed.after) {
       ErasureList erased = missed.keys(feed.sources());
       screened = erased.size() == 0 ? save : withhold(save, erased, missed.namedBy(erased));

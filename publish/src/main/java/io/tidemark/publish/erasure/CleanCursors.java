@@ -1,13 +1,12 @@
 package io.tidemark.publish.erasure;
 
 import io.tidemark.api.seed.CapturedState;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.StoredErasures;
+import io.tidemark.publish.work.Job;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

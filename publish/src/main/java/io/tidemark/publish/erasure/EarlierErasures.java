@@ -2,7 +2,7 @@ package io.tidemark.publish.erasure;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Write;
-import io.tidemark.publish.build.Log;
+import io.tidemark.publish.log.Log;
 import java.util.Iterator;
 
 /**

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;

@@ -1,16 +1,15 @@
 package io.tidemark.publish.erasure;
 
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.ErasureWatch;
 import io.tidemark.api.erasure.KeyHash;
-import io.tidemark.api.erasure.Watch;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Erasures;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.StoredErasures;
+import io.tidemark.publish.work.Job;
 import java.lang.ref.SoftReference;
 
 /** Keeps a record that was set aside before its key's erasure from bringing the row back. */
@@ -39,12 +38,12 @@ final class LateReplays {
       if (erased == null || change.op() == Change.Op.ERASE || change.op() == Change.Op.DELETE) {
         continue;
       }
-      Watch watch = list.erasureHistory().watchOn(erased);
+      ErasureWatch watch = list.erasureHistory().watchOn(erased);
       long offset = replay.offsets().get(i);
       if (watch == null
           || watch.mayPrecede(erased.hash(), replay.source(), offset)
           || list.erasureHistory().withheld().covers(erased.hash(), replay.source(), offset)) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "key_erased",
             "a key in this record was erased, and the record may be older than that. Dismiss it. If it is newer, send it to its feed again");
       }

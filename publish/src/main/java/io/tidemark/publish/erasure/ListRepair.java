@@ -4,11 +4,10 @@ import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.origin.control.Erasures;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.StoredErasures;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 
 /** Rebuilds a list of erased keys that every origin has lost, from a backup's and the log since. */
@@ -19,12 +18,12 @@ public record ListRepair(BuildSite site, ListKeeper keeper, Job job) {
       long head = job.await(site.versions().sync());
       Erasures state = site.erasures().state();
       if (!isOfThisHistory(backedUp, head)) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "state_gone", "that list of erased keys is not known to be of this table's history");
       } else if (state.list() == null || !site.versions().isLost(state.list().manifest())) {
         return false;
       } else if (backedUp.position() < Math.min(lease.after(), state.last())) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "state_gone",
             "that list ends at position %d, and keys may have been erased between there and %d, where the log begins: use a later backup"
                 .formatted(backedUp.position(), lease.after()));

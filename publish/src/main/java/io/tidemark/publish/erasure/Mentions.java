@@ -3,7 +3,7 @@ package io.tidemark.publish.erasure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;

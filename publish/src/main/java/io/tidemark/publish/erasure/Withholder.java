@@ -10,18 +10,17 @@ import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.origin.control.Erasures;
 import io.tidemark.origin.ledger.Feeds;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.RestorePoint;
-import io.tidemark.publish.build.Authors;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.StoredErasures;
+import io.tidemark.publish.log.Authors;
+import io.tidemark.publish.work.Job;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -145,7 +144,7 @@ public final class Withholder {
    * The proposal as it may be saved; null if that is not known until {@link #load} has run. Only
    * for a replay does it block.
    *
-   * @throws io.tidemark.origin.control.RefusedException for a replay that may undo an erasure
+   * @throws io.tidemark.origin.control.NotAllowedException for a replay that may undo an erasure
    */
   public @Nullable Proposal filter(Proposal proposal) {
     if (!(proposal instanceof Proposal.Save save)) {

@@ -1,7 +1,7 @@
 package io.tidemark.publish.erasure;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;

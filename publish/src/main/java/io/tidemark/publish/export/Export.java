@@ -2,22 +2,22 @@ package io.tidemark.publish.export;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowJson;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.VersionView;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.EncodedRow;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
-import io.tidemark.publish.build.Rows;
-import io.tidemark.publish.build.Seam;
-import io.tidemark.publish.build.Stamp;
-import io.tidemark.publish.build.StoredChain;
+import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.roll.StoredChain;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Job;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -50,12 +50,12 @@ public record Export(long version, VersionChain chain, long position) {
             .history()
             .live()
             .orElseThrow(() ->
-                new RefusedException(
+                new NotAllowedException(
                     "no_version",
                     "no version is live yet, so there are no rows: `tidemark log` has the changes"));
     return find(position, versions)
         .orElseThrow(() ->
-            new RefusedException(
+            new NotAllowedException(
                 "state_gone",
                 "no cut holds position %d, and version %d has no sound snapshot that old: take a new cut"
                     .formatted(position, live.number())));
@@ -93,7 +93,7 @@ public record Export(long version, VersionChain chain, long position) {
     var sent = new AtomicInteger();
     try {
       writeRest(sent, out, site, job);
-    } catch (RefusedException e) {
+    } catch (NotAllowedException e) {
       if (!e.code().equals(Versions.TABLE_LOST)) {
         throw e;
       }

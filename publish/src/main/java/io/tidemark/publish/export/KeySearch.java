@@ -2,11 +2,11 @@ package io.tidemark.publish.export;
 
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.bulk.Chunks;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Published;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.StoredChain;
+import io.tidemark.publish.roll.StoredChain;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

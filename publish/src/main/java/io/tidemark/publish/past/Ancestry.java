@@ -2,17 +2,18 @@ package io.tidemark.publish.past;
 
 import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.control.VersionHistory;
-import io.tidemark.publish.build.Retrace;
+import io.tidemark.publish.merge.Retrace;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows at a position, and the builds that led from them to the live table.
@@ -47,9 +48,7 @@ record Ancestry(List<Retrace.Step> steps, Map<Retrace.Step, Reverted> reverts) {
         // It was stored afresh after the next was built, whose rows then tell of both.
         Retrace.Step next = steps.removeFirst();
         reverts.remove(next);
-        steps.addFirst(
-            new Retrace.Step(
-                next.position(), next.chain(), false, new Basis(0, null, 0, ""), false));
+        steps.addFirst(new Retrace.Step(next.position(), next.chain(), false, null, false));
         continue;
       }
       Reverted reverted = terms.reverted();
@@ -59,13 +58,19 @@ record Ancestry(List<Retrace.Step> steps, Map<Retrace.Step, Reverted> reverts) {
               acts,
               era.chain(),
               terms.rollbackOf() == 0 && link.base() == version,
-              terms.basis(),
+              jobsBasis(terms),
               isUndo));
       if (reverted != null && isUndo) {
         reverts.put(steps.getFirst(), reverted);
         start = Math.min(start, reverted.after());
       }
     }
+  }
+
+  /** Null for a rollback, and for another cluster's version, whose stamp is that of the copy. */
+  private static @Nullable Basis jobsBasis(Terms terms) {
+    Basis basis = terms.basis();
+    return basis != null && (basis.isWhole() || basis.isChangedOnly()) ? basis : null;
   }
 
   /** The index of a version's first era; -1 if it has none. */

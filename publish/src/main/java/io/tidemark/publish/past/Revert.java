@@ -8,17 +8,18 @@ import io.tidemark.core.Tags;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Past;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.EncodedRow;
 import io.tidemark.publish.build.ErasedRows;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.KeyFilter;
-import io.tidemark.publish.build.Retrace;
-import io.tidemark.publish.build.Rows;
 import io.tidemark.publish.export.Export;
+import io.tidemark.publish.log.Suspects;
+import io.tidemark.publish.merge.Retrace;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.KeyFilter;
+import io.tidemark.publish.rows.Rows;
+import io.tidemark.publish.work.Job;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -56,7 +57,7 @@ public record Revert(
     VersionHistory history = whole.versions().history();
     Past.Era live = times.eras().getLast();
     if (history.latest().orElseThrow().number() != live.version() || liveSince(times.eras()) > at) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "base_replaced",
           "a new version is going out, or has gone live since the cut. Run this again once `tidemark rollout status` shows none");
     }
@@ -65,7 +66,7 @@ public record Revert(
     var keys = new KeyFilter(period.through() - after);
     var bad = new Suspects(period, keys, whole, job);
     if (bad.count == 0) {
-      return new RevertReport(period, 0, 0, 0, 0, List.of(), 0, List.of(), List.of());
+      return new RevertReport(period, 0, 0, 0, 0, List.of(), 0, List.of(), List.of(), false);
     }
     Ancestry ancestry = Ancestry.from(bad.after, times.eras(), history);
     List<Retrace.Step> steps = ancestry.steps();
@@ -120,7 +121,10 @@ public record Revert(
         contested,
         counts[2],
         barred,
-        readsSources ? bad.sources.stream().limit(SAMPLES).toList() : List.of());
+        readsSources ? bad.sources.stream().limit(SAMPLES).toList() : List.of(),
+        counts[0] > 0
+            || !bad.allMatch(
+                change -> earlier.stream().anyMatch(undo -> undo.changes().test(change))));
   }
 
   private static long liveSince(List<Past.Era> eras) {
@@ -149,13 +153,18 @@ public record Revert(
       Tags kept = KeyHistory.tags(outcome.keeping(), key, now);
       Tags overridden = KeyHistory.tags(outcome.overriding(), key, now);
       if (!Objects.equals(kept, overridden)) {
-        Stream.of(
-                KeyHistory.unlike(kept, overridden, null),
-                KeyHistory.unlike(overridden, kept, null))
-            .flatMap(Revert::names)
-            .distinct()
+        List<String> names =
+            Stream.of(
+                    KeyHistory.unlike(kept, overridden, null),
+                    KeyHistory.unlike(overridden, kept, null))
+                .flatMap(Revert::names)
+                .distinct()
+                .toList();
+        (names.isEmpty() ? List.of(RevertReport.Place.ROW) : names)
             .forEach(
                 name -> contested.add(new RevertReport.Place(BytesJson.quote(key.key()), name)));
+      } else if (outcome.hidden().test(key)) {
+        contested.add(new RevertReport.Place(BytesJson.quote(key.key()), RevertReport.Place.ROW));
       }
       if (differs) {
         EncodedRow row = wanted.at(key, time);

@@ -1,15 +1,15 @@
 package io.tidemark.publish.past;
 
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Past;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.EncodedRow;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.KeyFilter;
-import io.tidemark.publish.build.Log;
-import io.tidemark.publish.build.SiftedLog;
+import io.tidemark.publish.log.Log;
+import io.tidemark.publish.log.SiftedLog;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.KeyFilter;
+import io.tidemark.publish.work.Job;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -31,8 +31,8 @@ public record Times(List<Past.Era> eras, Log log, long head, long now, boolean w
     List<Past.Era> eras = site.versions().past().eras();
     if (eras.isEmpty()) {
       throw site.versions().history().live().isEmpty()
-          ? new RefusedException("no_version", "no table has been published yet")
-          : new RefusedException(
+          ? new NotAllowedException("no_version", "no table has been published yet")
+          : new NotAllowedException(
               "feature_disabled",
               "the origins keep a table's past only once the feature release-5 is enabled");
     }
@@ -61,15 +61,15 @@ public record Times(List<Past.Era> eras, Log log, long head, long now, boolean w
     if (time < earliest()) {
       throw notKept(earliest());
     } else if (time > now + SLACK_SECONDS) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "time_in_future",
           "that time has yet to come: it is %s now".formatted(Instant.ofEpochSecond(now)));
     }
     return Math.min(time, now);
   }
 
-  private static RefusedException notKept(long earliest) {
-    return new RefusedException(
+  private static NotAllowedException notKept(long earliest) {
+    return new NotAllowedException(
         "time_not_kept",
         "that time is not kept: the earliest is " + Instant.ofEpochSecond(earliest));
   }

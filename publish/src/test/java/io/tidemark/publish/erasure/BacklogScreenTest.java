@@ -10,9 +10,12 @@ import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Proposal;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class BacklogScreenTest {
@@ -43,5 +46,19 @@ class BacklogScreenTest {
     majority.completeExceptionally(new IllegalStateException("no majority"));
     assertThatThrownBy(first::join).hasMessageContaining("no majority");
     assertThat(second.join()).isInstanceOf(Proposal.Save.class);
+  }
+
+  @Test
+  void anOriginThatIsBehindJudgesAFeedByTheProofsThatItHadMissed() {
+    var feed = new AtomicReference<>(new Feed("s", Set.of("s-0"), new Moment(Map.of(1L, 0L))));
+    long now = Duration.ofSeconds(5).toNanos();
+    Runnable catchUp = () -> feed.set(new Feed("s", Set.of("s-0"), new Moment(Map.of(1L, now))));
+    // With no site, any look for erasures fails.
+    var screen =
+        new BacklogScreen(
+            null, () -> List.of(feed.get()), each -> each.lagNanos(1, now), _ -> 0, null, catchUp);
+    Proposal put = write("s-0", List.of(Write.of(List.of(Change.increment("k", "n", 1)))));
+
+    assertThat(screen.pass(put, CompletableFuture::completedFuture).join()).isSameAs(put);
   }
 }

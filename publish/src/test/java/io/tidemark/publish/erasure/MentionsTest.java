@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Unusable;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;

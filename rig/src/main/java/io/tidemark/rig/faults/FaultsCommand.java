@@ -103,9 +103,7 @@ public final class FaultsCommand implements Callable<Integer> {
    * On too few cores, this keeps one node's stream from starving another's niced loads and builds.
    * It is off because that makes rounds milder. See journal/soak.md.
    */
-  @Option(
-      names = "--fair-shares",
-      description = "Share the cores by process, not by thread. A soak always does.")
+  @Option(names = "--fair-shares", description = "Share the cores by process, not by thread.")
   private boolean fairShares;
 
   private final Tally tally = new Tally();

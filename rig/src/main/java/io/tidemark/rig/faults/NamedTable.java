@@ -14,6 +14,7 @@ import io.tidemark.rig.roles.Driver;
 import io.tidemark.rig.roles.SidecarProbe;
 import io.tidemark.rig.roles.Target;
 import io.tidemark.rig.roles.Waits;
+import io.tidemark.transfer.Ticket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -123,7 +124,8 @@ final class NamedTable implements AutoCloseable {
   }
 
   void drop() {
-    ask(Call.of("DELETE", TableList.PATH + "/" + name).query("log_id", logId));
+    Call drop = Call.of("DELETE", TableList.PATH + "/" + name).query("log_id", logId);
+    Ticket.onceForTables(origins, drop.retryFor(settings.patience()));
   }
 
   /** The nodes that have files of it, or that do not say that it was dropped. */

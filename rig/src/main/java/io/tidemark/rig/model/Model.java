@@ -1,6 +1,6 @@
 package io.tidemark.rig.model;
 
-import io.tidemark.core.Deadlines;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.rig.history.Event.Built;
 import io.tidemark.rig.history.Event.Logged;
 import io.tidemark.rig.history.Event.Saved;

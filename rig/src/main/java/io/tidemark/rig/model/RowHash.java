@@ -2,7 +2,7 @@ package io.tidemark.rig.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Deadlines;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.rig.workload.TimedTags;
 import java.util.Map;
 import java.util.SplittableRandom;

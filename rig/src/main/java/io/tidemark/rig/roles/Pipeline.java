@@ -5,7 +5,7 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Built;
 import io.tidemark.rig.model.Model;

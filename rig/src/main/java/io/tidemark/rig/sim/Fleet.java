@@ -8,8 +8,8 @@ import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlSettings;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
@@ -292,7 +292,7 @@ final class Fleet {
       }
       var terms = new Terms("undo-" + sim.events() + "-" + sim.nanos(), target, false, oneWave);
       pipeline().rollBack(life, control().history().next(), terms);
-    } catch (RefusedException _) {
+    } catch (NotAllowedException _) {
       // There is nothing to go back to.
     }
   }

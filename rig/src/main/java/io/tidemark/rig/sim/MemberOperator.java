@@ -1,7 +1,7 @@
 package io.tidemark.rig.sim;
 
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.member.MemberChanges;
 import io.tidemark.origin.member.Origin;
 import java.time.Duration;
@@ -66,7 +66,7 @@ final class MemberOperator {
               finish(mine);
             }
           });
-    } catch (RefusedException _) {
+    } catch (NotAllowedException _) {
       // Too many are down or sick for now.
     }
   }

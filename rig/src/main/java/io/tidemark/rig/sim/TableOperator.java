@@ -3,8 +3,8 @@ package io.tidemark.rig.sim;
 import io.tidemark.core.TableName;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.directory.DirectoryCommand;
 import io.tidemark.origin.directory.RateLimits;
-import io.tidemark.origin.directory.TableCommand;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
@@ -81,7 +81,7 @@ final class TableOperator {
 
   private void define(Fleet fleet, UUID request) {
     var command =
-        new TableCommand.Create(
+        new DirectoryCommand.Create(
             request,
             fleet.table(),
             true,
@@ -106,7 +106,7 @@ final class TableOperator {
     begin(
         "drop",
         fleet,
-        new TableCommand.Drop(logOf(fleet)),
+        new DirectoryCommand.Drop(logOf(fleet)),
         () -> {
           byName.remove(fleet.table());
           fleet.writing(false);
@@ -122,7 +122,7 @@ final class TableOperator {
         .getKey();
   }
 
-  private void begin(String what, Fleet fleet, TableCommand command, Runnable then) {
+  private void begin(String what, Fleet fleet, DirectoryCommand command, Runnable then) {
     story.accept("table %s %s".formatted(what, fleet.label()));
     changing.add(fleet.table());
     var confirmed = new CompletableFuture<Origin>();
@@ -139,7 +139,7 @@ final class TableOperator {
     pursue(command, confirmed);
   }
 
-  private void pursue(TableCommand command, CompletableFuture<Origin> confirmed) {
+  private void pursue(DirectoryCommand command, CompletableFuture<Origin> confirmed) {
     if (!confirmed.isDone()) {
       cluster
           .anyOrigin()

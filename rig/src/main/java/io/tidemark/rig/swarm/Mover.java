@@ -1,10 +1,10 @@
 package io.tidemark.rig.swarm;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

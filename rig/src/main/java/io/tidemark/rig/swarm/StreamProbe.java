@@ -1,8 +1,8 @@
 package io.tidemark.rig.swarm;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Node;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;

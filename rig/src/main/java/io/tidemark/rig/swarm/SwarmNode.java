@@ -3,11 +3,11 @@ package io.tidemark.rig.swarm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.LogLines;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Node;
-import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.fleet.Rendezvous;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.net.Address;
 import io.tidemark.net.FileDisk;
 import io.tidemark.net.Transport;

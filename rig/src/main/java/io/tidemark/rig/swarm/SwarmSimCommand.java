@@ -2,11 +2,11 @@ package io.tidemark.rig.swarm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.rig.swarm.Shape.Fate;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;

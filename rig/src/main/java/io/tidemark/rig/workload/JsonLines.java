@@ -1,6 +1,6 @@
 package io.tidemark.rig.workload;
 
-import io.tidemark.core.Deadlines;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.net.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.tidemark.rig.workload;
 
-import io.tidemark.core.Deadlines;
+import io.tidemark.core.row.Deadlines;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

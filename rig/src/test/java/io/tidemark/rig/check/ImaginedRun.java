@@ -1,8 +1,8 @@
 package io.tidemark.rig.check;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.row.RowEditor;
 import io.tidemark.rig.history.Event;
 import io.tidemark.rig.history.Event.Built;
 import io.tidemark.rig.history.Event.Contents;

@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.origin.control.Command;
 import io.tidemark.replica.Observer;
 import io.tidemark.simkit.Simulation;

@@ -4,10 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.TableName;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.simkit.SimDisk;
 import io.tidemark.simkit.Simulation;
 import java.io.IOException;

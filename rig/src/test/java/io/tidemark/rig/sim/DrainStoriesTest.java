@@ -150,6 +150,36 @@ class DrainStoriesTest {
     untilAllServe(version);
   }
 
+  /** It loads too slowly for its liveness probe, until that is mended. */
+  @Test
+  void aHostThatKeepsRestartingKeepsItsPlace() {
+    startWithRoomForOne(hosts);
+    long version = rewrite();
+    until(() -> hosts.stream().anyMatch(this::keepsAnotherWaiting));
+    SimSubscriber sick = hosts.stream().filter(this::keepsAnotherWaiting).findFirst().orElseThrow();
+    sick.host.workerDelay(ofSeconds(2));
+    for (int restarts = 0; restarts < 6; restarts++) {
+      sick.host.kill();
+      sick.start();
+      sim.runFor(ofSeconds(5));
+      assertThat(away).contains(sick);
+    }
+    assertThat(fleet.control().roster().permits().held())
+        .anyMatch(permit -> permit.host().equals(sick.node.name()) && permit.restarts() >= 3);
+
+    sick.host.workerDelay(Duration.ofMillis(1));
+    sick.host.kill();
+    sick.start();
+    untilAllServe(version);
+  }
+
+  private boolean keepsAnotherWaiting(SimSubscriber host) {
+    return isAt(Step.EMPTIED, host)
+        && hosts.stream()
+            .anyMatch(
+                other -> other.node.zone().equals(host.node.zone()) && isAt(Step.ASKING, other));
+  }
+
   private void strike(Fault fault, SimSubscriber host) {
     Member victim = fault.name().startsWith("HOST") ? host : leader();
     switch (fault) {

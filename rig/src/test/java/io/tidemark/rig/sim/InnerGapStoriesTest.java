@@ -6,8 +6,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Health;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.simkit.Simulation;
 import java.util.HashMap;
 import java.util.List;

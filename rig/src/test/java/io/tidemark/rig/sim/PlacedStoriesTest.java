@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Change;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.ledger.IdempotencyKey;

@@ -5,8 +5,8 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Health;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Published.Status;
 import io.tidemark.simkit.Simulation;

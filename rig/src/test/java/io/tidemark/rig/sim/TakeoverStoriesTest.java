@@ -5,7 +5,7 @@ import static io.tidemark.core.Health.State.LIVE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.origin.control.Command;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.Table;

@@ -3,9 +3,9 @@ package io.tidemark.rig.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Compression;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Encoder;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -5,7 +5,7 @@ import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Erasures;
-import io.tidemark.publish.build.ErasureLedger;
+import io.tidemark.publish.erasure.ErasureLedger;
 import java.util.concurrent.CompletableFuture;
 
 /** The control state's erasures, for publishing. */

@@ -32,8 +32,8 @@ import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.upgrade.RatisImport;
 import io.tidemark.origin.writes.WarmUp;
-import io.tidemark.publish.build.HeapTarget;
-import io.tidemark.publish.build.RoomClaims;
+import io.tidemark.publish.work.HeapTarget;
+import io.tidemark.publish.work.RoomClaims;
 import io.tidemark.server.routes.OriginRoutes;
 import io.tidemark.server.routes.RunningServers;
 import io.tidemark.server.routes.TableRoutes;
@@ -202,10 +202,10 @@ public final class OriginNode implements RunningNode {
 
   /** Only a ticket shows that the sender of a request still waits for it. */
   private void refuseLateOrders(HttpServer http) {
-    var pauses = new Pauses(SystemClock.INSTANCE::nanos);
+    var pauses = new ProcessPauses(SystemClock.INSTANCE::nanos);
     // Unlike a chore, this goes on while the origin is idle.
     Env raft = loops.consensus().raft();
-    raft.loop().execute(() -> raft.every(Pauses.TICK, pauses::tick));
+    raft.loop().execute(() -> raft.every(ProcessPauses.TICK, pauses::tick));
     http.requireOfAdmins(request -> {
       if (request.query("ticket") == null && pauses.hasJustWoken()) {
         throw ApiException.unavailable(
@@ -278,7 +278,7 @@ public final class OriginNode implements RunningNode {
     chores.every(
         SELDOM,
         "rehearse leading",
-        new Rehearsal(
+        new LeaderWarmUp(
             origin.feed(),
             warmUp,
             origin.consensus(),

@@ -1,6 +1,6 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Past;

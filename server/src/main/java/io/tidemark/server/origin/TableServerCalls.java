@@ -12,7 +12,7 @@ import io.tidemark.net.tls.Grant;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.member.Origin;
-import io.tidemark.publish.build.RemoteBuilders;
+import io.tidemark.publish.remote.RemoteBuilders;
 import io.tidemark.server.routes.BuildRoutes;
 import java.io.FilterInputStream;
 import java.io.IOException;

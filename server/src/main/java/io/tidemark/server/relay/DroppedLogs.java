@@ -1,9 +1,9 @@
 package io.tidemark.server.relay;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.LinkedHashSet;

@@ -15,8 +15,8 @@ import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.FeatureGate;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.FleetWatch;
@@ -64,7 +64,7 @@ public record AdminRoutes(
           ControlAnswers.await(sender(request).sync());
           try {
             return handler.handle(request);
-          } catch (RefusedException e) {
+          } catch (NotAllowedException e) {
             throw ControlAnswers.refused(e);
           }
         });
@@ -116,7 +116,7 @@ public record AdminRoutes(
   private Response adopt(Request request) {
     Control control = state.control();
     if (control.history().live().isEmpty()) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "no_version", "publish a table first: there is nothing for subscribers to load");
     }
     AdoptionCost cost = adoptionCost();
@@ -136,12 +136,12 @@ public record AdminRoutes(
   /** A subscriber's table may be the last copy of saved changes, and of their order. */
   private void requireNoLoss(AdoptionCost cost) {
     if (cost.givesUpData()) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "would_give_up",
           "nothing was done: subscribers have, or may have, changes that this table lacked. To give them up, add --give-up (give_up=true over HTTP). To keep them, back up the furthest with `tidemark backup --subscriber`, and restore that into empty origins"
               + ownChanges());
     } else if (!Boolean.TRUE.equals(cost.sparesUnheard())) {
-      throw new RefusedException("would_give_up", AdoptionCost.CANNOT_SPARE);
+      throw new NotAllowedException("would_give_up", AdoptionCost.CANNOT_SPARE);
     } else if (cost.completeInMs() > 0) {
       throw new ApiException(
           503,

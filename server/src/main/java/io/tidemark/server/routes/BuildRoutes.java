@@ -3,7 +3,7 @@ package io.tidemark.server.routes;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Response;
-import io.tidemark.publish.build.BuildService;
+import io.tidemark.publish.remote.BuildService;
 import java.io.ByteArrayOutputStream;
 
 /** A table server's routes for one table's builds: the origin's tasks, and the publishers' rows. */

@@ -4,8 +4,8 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Restriction;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.origin.consensus.DeclinedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Rebuilder;
-import io.tidemark.origin.control.RefusedException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -19,7 +19,7 @@ public final class ControlAnswers {
       return future.join();
     } catch (CompletionException e) {
       throw switch (Failures.cause(e)) {
-        case RefusedException refusal -> refused(refusal);
+        case NotAllowedException refusal -> refused(refusal);
         case DeclinedException declined -> WriteRoutes.error(declined.refusal());
         case ApiException error -> error;
         case Rebuilder.FailedException failed ->
@@ -31,7 +31,7 @@ public final class ControlAnswers {
     }
   }
 
-  public static ApiException refused(RefusedException refusal) {
+  public static ApiException refused(NotAllowedException refusal) {
     int status = refusal.code().equals(Restriction.Kind.WRITER.code()) ? 403 : 409;
     return new ApiException(status, refusal.code(), String.valueOf(refusal.getMessage()));
   }

@@ -4,9 +4,9 @@ import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.WriteSize;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Standing;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.TakeoverStatus;
 import io.tidemark.formats.FormatException;
 import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.FieldCounts;
@@ -32,7 +32,8 @@ final class CopyBody {
       }
     }
     named.remove(Copy.SOURCE);
-    for (Standing there : Objects.requireNonNullElse(copy.standings(), List.<Standing>of())) {
+    for (TakeoverStatus there :
+        Objects.requireNonNullElse(copy.standings(), List.<TakeoverStatus>of())) {
       WriteBody.checkedName("source", there.source());
       require(
           there.feed().isEmpty()

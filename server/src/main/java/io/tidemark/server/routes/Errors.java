@@ -3,7 +3,7 @@ package io.tidemark.server.routes;
 import io.tidemark.core.Failures;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.origin.consensus.DeclinedException;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.audit.WrongStampException;
 import java.util.concurrent.CancellationException;
 import org.slf4j.Logger;
@@ -21,7 +21,7 @@ final class Errors {
     return switch (cause) {
       case ApiException e -> e;
       case DeclinedException e -> WriteRoutes.error(e.refusal());
-      case RefusedException e -> ControlAnswers.refused(e);
+      case NotAllowedException e -> ControlAnswers.refused(e);
       case WrongStampException e ->
           new ApiException(409, "wrong_stamp", String.valueOf(e.getMessage()));
       default -> {

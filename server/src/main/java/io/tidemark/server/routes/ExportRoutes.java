@@ -10,17 +10,17 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Hold;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.Provenance;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Chains;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.export.Export;
 import io.tidemark.publish.export.KeySearch;
 import io.tidemark.publish.export.LogExport;
 import io.tidemark.publish.past.PastState;
 import io.tidemark.publish.past.Times;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.Semaphore;
@@ -90,7 +90,7 @@ public final class ExportRoutes {
       markRead(request, position, export.version());
       return stream(request, (out, job) -> export.writeTo(out, site, job))
           .withHeader("Tidemark-Version", Long.toString(export.version()));
-    } catch (RefusedException e) {
+    } catch (NotAllowedException e) {
       throw Errors.explain(e);
     }
   }

@@ -11,7 +11,7 @@ import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Control;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.RolloutPilot;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.fleet.Survey;
@@ -75,13 +75,13 @@ record Forgetting(
           404, "no_such_node", "no node named '%s' is counted%s".formatted(names.getFirst(), more));
     }
     if (nodes.stream().anyMatch(node -> node.role() == Role.ORIGIN)) {
-      throw new RefusedException(
+      throw new NotAllowedException(
           "is_origin", "an origin cannot be forgotten: start another under its name");
     }
     requireSettled(nodes);
     for (Node node : nodes) {
       if (survey.heard(node.name()) != null) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "not_silent",
             "'%s' still reports: stop it, or wait a few seconds if it has just died"
                 .formatted(node.name()));
@@ -89,7 +89,7 @@ record Forgetting(
     }
     for (Node node : control.roster().nodes().values()) {
       if (slices.contains(node.slice().toString()) && !nodes.contains(node)) {
-        throw new RefusedException(
+        throw new NotAllowedException(
             "not_silent",
             "'%s' still counts as a host of slice %s: stop or forget it first"
                 .formatted(node.name(), node.slice()));

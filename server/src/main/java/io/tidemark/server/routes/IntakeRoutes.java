@@ -1,15 +1,15 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.api.publish.Block;
+import io.tidemark.api.publish.PartitionedBlock;
 import io.tidemark.api.publish.Partitions;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
-import io.tidemark.origin.control.RefusedException;
-import io.tidemark.publish.build.Intake;
+import io.tidemark.origin.control.NotAllowedException;
+import io.tidemark.publish.upload.Intake;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -65,14 +65,14 @@ final class IntakeRoutes {
 
   private Response take(Request request, Taker taker) throws IOException {
     Intake intake = intake(request);
-    byte[] slice = request.bytes(Block.MAX_BYTES);
+    byte[] slice = request.bytes(PartitionedBlock.MAX_BYTES);
     try {
       taker.take(
           intake, Math.clamp(request.queryLong("uploader", 0), -1, Integer.MAX_VALUE), slice);
     } catch (MalformedException e) {
       throw ApiException.badRequest(
           "these are not rows as this release sends them: " + e.getMessage());
-    } catch (IOException | RefusedException e) {
+    } catch (IOException | NotAllowedException e) {
       onFailure.accept(request.pathParameter("upload"), e);
       throw Errors.explain(e);
     }

@@ -1,6 +1,6 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.publish.build.Received;
+import io.tidemark.publish.upload.Received;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

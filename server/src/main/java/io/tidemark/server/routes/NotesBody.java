@@ -2,9 +2,9 @@ package io.tidemark.server.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.core.Elections;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Elections;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;

@@ -1,7 +1,7 @@
 package io.tidemark.server.routes;
 
 import io.tidemark.api.status.OriginList;
-import io.tidemark.consensus.raft.Status;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.Node;
 import io.tidemark.net.Address;
 import io.tidemark.net.tls.Permission;
@@ -10,7 +10,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.CommandSender;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.member.MemberChanges;
 import io.tidemark.origin.member.MemberPlan;
 import java.time.Duration;
@@ -39,7 +39,7 @@ public record OriginRoutes(MemberChanges changes, CommandSender proposer) {
    * It needs no leader, as an emptied origin asks it while the others wait for that very origin.
    */
   private OriginList list() {
-    Status status = changes.membership().status();
+    RaftStatus status = changes.membership().status();
     UUID logId = status.logId();
     if (logId == null) {
       throw ApiException.unavailable("this origin is in no cluster yet; try another");
@@ -96,14 +96,14 @@ public record OriginRoutes(MemberChanges changes, CommandSender proposer) {
       Optional<String> awaited;
       try {
         awaited = ControlAnswers.await(step.get());
-      } catch (RefusedException e) {
+      } catch (NotAllowedException e) {
         throw ControlAnswers.refused(e);
       }
       if (awaited.isEmpty()) {
         return Response.json(list());
       }
       if (System.nanoTime() - start > ANSWER_AFTER.toNanos()) {
-        boolean silent = Status.SILENT.equals(changes.plan().troubles().get(name));
+        boolean silent = RaftStatus.SILENT.equals(changes.plan().troubles().get(name));
         return Response.json(Map.of("waiting_for", awaited.get(), "silent", silent))
             .withStatus(202);
       }

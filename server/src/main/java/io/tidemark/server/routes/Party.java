@@ -2,8 +2,8 @@ package io.tidemark.server.routes;
 
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.node.http.ApiException;
-import io.tidemark.publish.build.Job;
 import io.tidemark.publish.build.SentRows;
+import io.tidemark.publish.work.Job;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

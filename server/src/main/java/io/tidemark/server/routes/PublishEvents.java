@@ -6,7 +6,7 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.Request;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.publish.build.BuildSite;
-import io.tidemark.publish.build.Job;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

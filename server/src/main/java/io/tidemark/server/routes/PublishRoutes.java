@@ -4,8 +4,8 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.RevertReport;
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Features;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -14,8 +14,8 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
-import io.tidemark.origin.control.RefusedException;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.StandbyState;
 import io.tidemark.publish.Preparation;
@@ -24,10 +24,10 @@ import io.tidemark.publish.Publication;
 import io.tidemark.publish.audit.WrongStampException;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Crew;
-import io.tidemark.publish.build.Intake;
-import io.tidemark.publish.build.Job;
-import io.tidemark.publish.build.OffsetIndex;
 import io.tidemark.publish.build.SentRows;
+import io.tidemark.publish.log.OffsetIndex;
+import io.tidemark.publish.upload.Intake;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -250,7 +250,7 @@ public final class PublishRoutes {
             parts,
             digest != null && digest.matches(DIGEST) ? Digest.parse(digest) : null);
       }
-    } catch (RefusedException e) {
+    } catch (NotAllowedException e) {
       throw Errors.explain(e);
     }
     boolean settled = (digest != null && digest.matches(DIGEST)) || earlier.terms().basis() == null;

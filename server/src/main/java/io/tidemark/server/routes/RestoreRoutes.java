@@ -4,14 +4,14 @@ import io.tidemark.api.seed.CapturedState;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.DeclaredFeed;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
-import io.tidemark.core.Standing;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.DeclaredFeed;
+import io.tidemark.core.source.TakeoverStatus;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
@@ -170,7 +170,7 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     for (DeclaredFeed feed : cursors.feeds()) {
       sound &= isName(feed.name()) && feed.sources().stream().allMatch(RestoreRoutes::isName);
     }
-    for (Standing there : cursors.standings()) {
+    for (TakeoverStatus there : cursors.standings()) {
       sound &= isName(there.source()) && there.feed() != null && there.unresolved() >= 0;
       sound &= there.startedBy() >= 0 && there.floor() >= -1;
     }

@@ -14,7 +14,7 @@ import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.FeatureGate;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
@@ -119,7 +119,7 @@ public record RestrictionRoutes(
     if (!lifted.isEmpty() || !set.isEmpty()) {
       try {
         features.require(Features.RELEASE_5);
-      } catch (RefusedException e) {
+      } catch (NotAllowedException e) {
         throw ControlAnswers.refused(e);
       }
       ControlAnswers.await(

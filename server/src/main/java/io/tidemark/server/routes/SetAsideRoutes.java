@@ -2,8 +2,8 @@ package io.tidemark.server.routes;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
-import io.tidemark.core.Unusable;
 import io.tidemark.core.Write;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.FormatException;
@@ -14,7 +14,7 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
@@ -102,7 +102,7 @@ final class SetAsideRoutes {
             return writes.save(
                 resolve(source, List.of(id), List.of(new Write(changes, source.name(), offsets)))
                     .by(request.caller()));
-          } catch (RefusedException e) {
+          } catch (NotAllowedException e) {
             throw ControlAnswers.refused(e);
           }
         }

@@ -13,10 +13,10 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Command;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Placement;
-import io.tidemark.origin.control.RefusedException;
+import io.tidemark.origin.directory.DirectoryCommand;
 import io.tidemark.origin.directory.RateLimits;
-import io.tidemark.origin.directory.TableCommand;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
 import io.tidemark.origin.member.NamedTables;
@@ -184,7 +184,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     }
   }
 
-  private void change(Request request, TableCommand command) {
+  private void change(Request request, DirectoryCommand command) {
     WriteRoutes.requireCaughtUp(consensus());
     String ticket = TicketRoutes.of(request);
     if (ticket != null) {
@@ -194,13 +194,13 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
         consensus().group().change(ticket == null ? command : under(ticket, command)));
   }
 
-  private TableCommand under(String ticket, TableCommand command) {
+  private DirectoryCommand under(String ticket, DirectoryCommand command) {
     long untilMillis = defaultTable.state().applied().tickets().untilMillis(ticket);
-    return new TableCommand.Ticketed(idOf(ticket), untilMillis, command);
+    return new DirectoryCommand.Ticketed(idOf(ticket), untilMillis, command);
   }
 
   private void endTicket(String ticket) {
-    ControlAnswers.await(consensus().group().change(new TableCommand.EndTicket(idOf(ticket))));
+    ControlAnswers.await(consensus().group().change(new DirectoryCommand.EndTicket(idOf(ticket))));
   }
 
   private static UUID idOf(String ticket) {
@@ -211,7 +211,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     TableName name = nameIn(request);
     String id = request.query("id");
     var create =
-        new TableCommand.Create(
+        new DirectoryCommand.Create(
             id == null ? UUID.randomUUID() : uuid("`id`", id),
             name,
             request.query("builds") == null || request.queryFlag("builds"),
@@ -262,7 +262,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     try {
       catchUp();
       table.features().require(Features.RELEASE_5);
-    } catch (RefusedException e) {
+    } catch (NotAllowedException e) {
       throw ControlAnswers.refused(e);
     }
   }
@@ -289,7 +289,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
             "another_table",
             "the table %s has another log than %s: nothing was dropped".formatted(name, log));
       }
-      change(request, new TableCommand.Drop(log));
+      change(request, new DirectoryCommand.Drop(log));
     }
     return Response.json(Json.object("dropped", name.value(), "log_id", log.toString()));
   }
@@ -317,7 +317,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     defaultTable.features().hearOfPrimary(earlier.features());
     change(
         request,
-        new TableCommand.RestoreDrops(
+        new DirectoryCommand.RestoreDrops(
             earlier.logs(), earlier.names().stream().map(Request::tableNamed).toList()));
     return drops(request);
   }
@@ -327,7 +327,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     catchUp();
     change(
         request,
-        new TableCommand.Limit(
+        new DirectoryCommand.Limit(
             find(directory(), name).number(),
             rate(request, "max_rate"),
             rate(request, "max_writer_rate")));

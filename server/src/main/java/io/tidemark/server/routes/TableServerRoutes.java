@@ -14,14 +14,14 @@ import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
-import io.tidemark.origin.placed.PlacedStanding;
+import io.tidemark.origin.placed.PlacementStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Lists and removes table servers. */
 public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningServers calls) {
-  private record Placed(TableName name, Origin origin, PlacedStanding standing) {}
+  private record Placed(TableName name, Origin origin, PlacementStatus standing) {}
 
   public void register(HttpServer server) {
     HttpServer http = server.wholeNode();
@@ -62,7 +62,7 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
         idle);
   }
 
-  private static TableServerList.Server describe(TableName table, PlacedStanding.Server server) {
+  private static TableServerList.Server describe(TableName table, PlacementStatus.Server server) {
     Node node = server.node();
     return new TableServerList.Server(
         node.name(),
@@ -119,13 +119,13 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
           "the table %s needs %d table servers, and only %d others answer: start another first"
               .formatted(table.name, Placement.COPIES, others));
     }
-    List<PlacedStanding.Server> all = table.standing.servers();
+    List<PlacementStatus.Server> all = table.standing.servers();
     Groups stuck =
         all.stream()
             .filter(server -> server.node().name().equals(name))
-            .map(PlacedStanding.Server::groups)
+            .map(PlacementStatus.Server::groups)
             .reduce(Groups.NONE, Groups::or);
-    for (PlacedStanding.Server other : all) {
+    for (PlacementStatus.Server other : all) {
       boolean mayTake = !other.full() || other.joining().size() > 0 || !other.problem().isEmpty();
       if (mayTake && other.heard() && !other.removed()) {
         stuck = stuck.and(other.groups());

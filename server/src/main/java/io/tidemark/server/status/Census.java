@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,12 +67,16 @@ record Census(
 
   /** The nodes in this role, the worst first, with those that the leader is about to enrol. */
   List<Member> members(Role role) {
+    return inAnyOrder(role).sorted(WORST_FIRST).toList();
+  }
+
+  Stream<Member> inAnyOrder(Role role) {
     var nodes = new HashMap<String, Node>();
     roster.nodes(role).stream()
         .filter(node -> !isBeingRestarted(node))
         .forEach(node -> nodes.put(node.name(), node));
     survey.heard(role).forEach(report -> nodes.put(report.node().name(), report.node()));
-    return nodes.values().stream().map(this::member).sorted(WORST_FIRST).toList();
+    return nodes.values().stream().map(this::member);
   }
 
   private boolean isBeingRestarted(Node node) {

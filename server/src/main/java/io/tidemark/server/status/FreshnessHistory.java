@@ -1,8 +1,13 @@
 package io.tidemark.server.status;
 
 import io.tidemark.api.status.FleetStatus;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.Role;
+import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.fleet.FleetWatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +29,28 @@ public final class FreshnessHistory {
     this.observer = observer;
   }
 
-  /** To be called once a {@link #PERIOD}. */
+  /** To be called once a {@link #PERIOD}. A whole status would cost far more. */
   public void sample() {
-    observer.status(StatusAssembler.Query.TOTALS).ifPresent(this::add);
+    ControlState.Applied applied = observer.state().applied();
+    Catalog catalog = applied.catalog();
+    if (catalog != null) {
+      FleetWatch watch = observer.watch();
+      long head = observer.head().getAsLong();
+      List<FleetStatus.Feed> feeds = observer.feeds().get();
+      Long feedLag =
+          feeds.isEmpty()
+              ? Long.valueOf(0)
+              : Collections.max(feeds, FleetStatus.Feed.BY_LAG).lagMs();
+      var census =
+          new Census(
+              applied.control().roster(), watch, watch.survey(), catalog.logId(), head, feedLag);
+      add(head, Census.totals(census.inAnyOrder(Role.SUBSCRIBER).toList()));
+    }
   }
 
-  private synchronized void add(FleetStatus fleet) {
-    FleetStatus.Totals totals = fleet.totals();
+  private synchronized void add(long head, FleetStatus.Totals totals) {
     long now = observer.wallMillis().getAsLong();
-    samples.add(
-        new Sample(now, fleet.head(), totals.subscribers(), totals.live(), totals.reportedMs()));
+    samples.add(new Sample(now, head, totals.subscribers(), totals.live(), totals.reportedMs()));
     if (samples.size() > CAPACITY) {
       samples.removeFirst();
     }

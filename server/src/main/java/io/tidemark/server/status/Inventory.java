@@ -1,9 +1,9 @@
 package io.tidemark.server.status;
 
 import io.tidemark.api.status.FleetStatus.Expiry;
-import io.tidemark.core.Callers;
-import io.tidemark.core.NodeInfo;
-import io.tidemark.core.Validity;
+import io.tidemark.core.fleet.Callers;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.core.fleet.Validity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package io.tidemark.server.status;
 
 import io.tidemark.core.Groups;
 import io.tidemark.node.Metrics;
-import io.tidemark.origin.placed.PlacedStanding;
+import io.tidemark.origin.placed.PlacementStatus;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** How a table's servers stand, as metrics. A table that the origins hold has no series. */
-public record PlacementMetrics(Supplier<Optional<PlacedStanding>> standing) {
+public record PlacementMetrics(Supplier<Optional<PlacementStatus>> standing) {
   public void register(Metrics metrics) {
     labelled(
         metrics,
@@ -28,13 +28,13 @@ public record PlacementMetrics(Supplier<Optional<PlacedStanding>> standing) {
       Metrics metrics,
       String name,
       String help,
-      Function<PlacedStanding, Map<String, Integer>> values) {
+      Function<PlacementStatus, Map<String, Integer>> values) {
     metrics.gauge(name, help, "state", () -> standing.get().map(values).orElse(Map.of()));
   }
 
-  private static Map<String, Integer> servers(PlacedStanding table) {
+  private static Map<String, Integer> servers(PlacementStatus table) {
     var counts = new TreeMap<>(Map.of("healthy", 0, "troubled", 0, "silent", 0));
-    for (PlacedStanding.Server server : table.servers()) {
+    for (PlacementStatus.Server server : table.servers()) {
       counts.merge(
           !server.heard() ? "silent" : server.problem().isEmpty() ? "healthy" : "troubled",
           1,
@@ -44,10 +44,10 @@ public record PlacementMetrics(Supplier<Optional<PlacedStanding>> standing) {
   }
 
   /** Until the origins have handed the table over, they answer for all of it. */
-  private static Map<String, Integer> groups(PlacedStanding table) {
+  private static Map<String, Integer> groups(PlacementStatus table) {
     Groups joining =
         table.servers().stream()
-            .map(PlacedStanding.Server::joining)
+            .map(PlacementStatus.Server::joining)
             .reduce(Groups.NONE, Groups::or);
     return new TreeMap<>(
         table.copying()

@@ -6,8 +6,8 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Control;
-import io.tidemark.origin.control.Losses;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.RolloutHarm;
 import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.Survey;
 import java.time.Duration;
@@ -71,7 +71,7 @@ public final class Rollouts {
       if (wave.paused() && !version.note().isEmpty()) {
         lost = wave.absences().excused().stream().filter(rollout::reaches).toList();
       } else if (survey.settled(counted)) {
-        lost = new Losses(control, wave, survey).awaited(waveInterval);
+        lost = new RolloutHarm(control, wave, survey).awaited(waveInterval);
       }
       Audience canaries = audience.reachedBy(rollout);
       if (wave.held()) {

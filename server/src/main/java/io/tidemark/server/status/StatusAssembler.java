@@ -2,7 +2,6 @@ package io.tidemark.server.status;
 
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.status.FleetStatus.Member;
-import io.tidemark.core.Callers;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
@@ -10,6 +9,7 @@ import io.tidemark.core.Problem;
 import io.tidemark.core.Restriction;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.fleet.Callers;
 import io.tidemark.origin.control.Audience;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlSettings;
@@ -18,10 +18,10 @@ import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.fleet.FleetWatch;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
-import io.tidemark.origin.placed.PlacedStanding;
+import io.tidemark.origin.placed.PlacementStatus;
 import io.tidemark.origin.tables.TableFigures;
 import io.tidemark.origin.tables.TableSize;
 import java.time.Duration;
@@ -53,7 +53,7 @@ public record StatusAssembler(
     FleetWatch watch,
     FeatureGate gate,
     LongSupplier head,
-    Function<String, @Nullable OriginStanding> standings,
+    Function<String, @Nullable OriginHealth> standings,
     Supplier<List<FleetStatus.Source>> sources,
     Supplier<List<FleetStatus.Feed>> feeds,
     Supplier<@Nullable String> awaited,
@@ -74,7 +74,7 @@ public record StatusAssembler(
       BooleanSupplier optional,
       Supplier<@Nullable String> nextBuild,
       BooleanSupplier followsDropped,
-      Supplier<Optional<PlacedStanding>> servers,
+      Supplier<Optional<PlacementStatus>> servers,
       @Nullable TableSize size) {
     /** One that is not placed. */
     public Subject(
@@ -193,7 +193,7 @@ public record StatusAssembler(
 
     List<Restriction> restrictions = catalog.policy().restrictions();
     boolean ages = table.builds && Restriction.find(restrictions, Restriction.Kind.BUILDS) == null;
-    var verdict = new Findings();
+    var verdict = new FleetFindings();
     verdict.origins(self, watch.current(), origins);
     boolean unused = age == null && subscribers.isEmpty() && table.optional.getAsBoolean();
     // Even an unused table that waits stops every backup and erasure of all tables.
@@ -281,7 +281,7 @@ public record StatusAssembler(
         catalog.nodes(Role.ORIGIN).stream()
             .map(origin -> standings.apply(origin.name()))
             .filter(Objects::nonNull)
-            .map(OriginStanding::callers)
+            .map(OriginHealth::callers)
             .toList());
   }
 
@@ -299,7 +299,7 @@ public record StatusAssembler(
   private void count(
       Catalog catalog, Survey survey, List<List<Member>> counted, Inventory inventory) {
     for (Node origin : catalog.nodes(Role.ORIGIN)) {
-      OriginStanding standing = standings.apply(origin.name());
+      OriginHealth standing = standings.apply(origin.name());
       if (standing != null) {
         inventory.add(origin.name(), standing.nodeInfo());
       }
@@ -319,7 +319,7 @@ public record StatusAssembler(
   }
 
   private FleetStatus.Origin origin(Node node, Catalog catalog) {
-    OriginStanding standing = standings.apply(node.name());
+    OriginHealth standing = standings.apply(node.name());
     if (standing == null) {
       return new FleetStatus.Origin(
           node.name(),
@@ -356,7 +356,7 @@ public record StatusAssembler(
   /** A follower cannot tell that it is its own link that is slow. */
   private String asTheLeaderFinds(Node node, Catalog catalog) {
     for (Node origin : catalog.nodes(Role.ORIGIN)) {
-      OriginStanding standing = standings.apply(origin.name());
+      OriginHealth standing = standings.apply(origin.name());
       if (standing != null && standing.leader()) {
         return standing.sick().getOrDefault(node.name(), "");
       }

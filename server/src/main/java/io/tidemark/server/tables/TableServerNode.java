@@ -52,8 +52,8 @@ public final class TableServerNode implements RunningNode {
 
   private final NodeHost host;
   private final HttpDirectory cluster;
-  private final BiFunction<TableName, UUID, HeldTable> opener;
-  private final NavigableMap<TableName, HeldTable> tables = new ConcurrentSkipListMap<>();
+  private final BiFunction<TableName, UUID, PlacedTableHost> opener;
+  private final NavigableMap<TableName, PlacedTableHost> tables = new ConcurrentSkipListMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
   /** An origin that is behind may list these yet. For the watching thread. */
@@ -77,7 +77,7 @@ public final class TableServerNode implements RunningNode {
     var capacity = new Capacity(TableSettings.defaults().memoryCapBytes());
     opener =
         (name, logId) ->
-            new HeldTable(
+            new PlacedTableHost(
                 host,
                 name,
                 logId,
@@ -166,12 +166,12 @@ public final class TableServerNode implements RunningNode {
     if (closed.getCount() == 0 || tables.containsKey(name)) {
       return;
     }
-    HeldTable taken = opener.apply(name, logId);
+    PlacedTableHost taken = opener.apply(name, logId);
     taken.addMetrics(host.http().metrics().table(name));
     tables.put(name, taken);
   }
 
-  private synchronized void stop(HeldTable table) {
+  private synchronized void stop(PlacedTableHost table) {
     if (tables.remove(table.name, table)) {
       host.http().metrics().remove(table.name);
       table.close().join();
@@ -202,7 +202,7 @@ public final class TableServerNode implements RunningNode {
   }
 
   private @Nullable String whyNotReady(TableName name) {
-    HeldTable table = tables.get(name);
+    PlacedTableHost table = tables.get(name);
     return table == null ? "it knows of no placed table " + name : table.server.whyNotReady();
   }
 

@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Limits;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.net.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;

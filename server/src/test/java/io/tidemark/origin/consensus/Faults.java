@@ -2,8 +2,8 @@ package io.tidemark.origin.consensus;
 
 import io.tidemark.consensus.raft.Envelope;
 import io.tidemark.consensus.raft.Message;
-import io.tidemark.core.FieldReader;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;

@@ -5,8 +5,8 @@ import static io.tidemark.origin.consensus.TestCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.tidemark.core.Digest;
-import io.tidemark.core.StateDigest;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,9 +6,9 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.Writer;
 import io.tidemark.consensus.journal.Journal;
 import io.tidemark.consensus.raft.Ballot;
+import io.tidemark.consensus.raft.DiskWrite;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Stored;
-import io.tidemark.consensus.raft.Write;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.formats.Json;
@@ -209,7 +209,7 @@ public final class TestCluster implements AutoCloseable {
   /** Leaves a stopped member's entries and log id, and no term or vote in either slot. */
   void forgetTermAndVote(String name) throws IOException {
     var opened = Journal.open(new FileDisk(journal(name)), options(name).raft(), 0);
-    var blank = new Write.OfBallot(new Ballot(opened.stored().ballot().logId(), 0, null));
+    var blank = new DiskWrite.OfBallot(new Ballot(opened.stored().ballot().logId(), 0, null));
     try (Journal journal = opened.journal()) {
       journal.write(blank);
       journal.write(blank);

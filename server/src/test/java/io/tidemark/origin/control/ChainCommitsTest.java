@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.StateDigest;
-import io.tidemark.core.VersionChain;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.VersionChain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,7 +147,7 @@ class ChainCommitsTest {
     for (int build = 0; build < VersionChain.MAX_DELTAS; build++) {
       extend();
     }
-    assertThatThrownBy(this::extend).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(this::extend).isInstanceOf(NotAllowedException.class);
   }
 
   @Test

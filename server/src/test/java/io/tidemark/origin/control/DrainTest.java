@@ -130,7 +130,42 @@ class DrainTest {
       }
     }
     assertThat(story.version(version).note()).contains("keep failing to return");
-    assertThat(lost).hasSize(3);
+    assertThat(lost).hasSize(restarted ? 1 : 3);
+  }
+
+  @Test
+  void oneHostThatKeepsRestartingHoldsItsPlaceButHaltsNoVersionThatOthersHaveLoaded() {
+    story = new Story(10);
+    long version = start(ofSeconds(20));
+    story.runUntil(() -> story.everServed(version).size() == 2 && !away().isEmpty());
+    Actor sick = away().getFirst();
+    for (int minute = 0; minute < 15; minute++) {
+      startAgain(sick);
+      story.run(ofMinutes(1));
+      assertThat(away()).containsExactly(sick);
+    }
+    assertThat(story.control().rollingVersion()).isEqualTo(version);
+    assertThat(problems()).anyMatch(text -> text.matches(".*late back.*" + sick.node.name()));
+
+    sick.silent = true;
+    story.run(ofMinutes(10));
+    story.runUntil(() -> story.everServed(version).size() == 9);
+  }
+
+  @Test
+  void twoThatHoldEveryPlaceHaltIt() {
+    story = new Story(20, Story.SETTINGS.withMaxUnready(10));
+    prepare(ofSeconds(20));
+    long version = story.publish(new Terms("", 0, false, true));
+    story.runUntil(() -> story.everServed(version).size() == 2 && away().size() == 2);
+    List<Actor> sick = away();
+    for (int restarts = 0; restarts < 3; restarts++) {
+      assertThat(story.control().rollingVersion()).isEqualTo(version);
+      sick.forEach(DrainTest::startAgain);
+      story.run(ofMinutes(1));
+      assertThat(away()).isEqualTo(sick);
+    }
+    assertThat(story.version(version).note()).contains("keep failing to return");
   }
 
   @Test
@@ -190,7 +225,7 @@ class DrainTest {
     away().getFirst().silent = true;
     story.newLeader();
     story.watch.hear(before);
-    story.apply(new Command.SetPermits(new Permits(given.serial(), List.of(), 0, 0, 0, 0)));
+    story.apply(new Command.SetPermits(new Permits(given.serial(), List.of(), 0, 0, 0, 0, false)));
     story.run(ofSeconds(10));
     assertThat(story.control().roster().permits()).isEqualTo(given);
   }

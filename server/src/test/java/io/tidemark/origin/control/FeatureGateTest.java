@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Features;
-import io.tidemark.core.FieldWriter;
-import io.tidemark.core.MissingFeatureException;
-import io.tidemark.core.NodeInfo;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MissingFeatureException;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,9 +29,9 @@ class FeatureGateTest {
       new FeatureGate(
           story.state, () -> story.watch.survey(), () -> List.of("a", "b", "c"), this::standing);
 
-  private OriginStanding standing(String name) {
+  private OriginHealth standing(String name) {
     return voters.containsKey(name)
-        ? new OriginStanding(
+        ? new OriginHealth(
             voters.get(name), false, true, 0, 0, "", Map.of(), Set.of(), Map.of(), 0, 0)
         : null;
   }

@@ -3,8 +3,8 @@ package io.tidemark.origin.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.status.FleetStatus;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.formats.Json;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.server.status.StatusAssembler;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Health;
-import io.tidemark.core.MissingFeatureException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MissingFeatureException;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.ledger.Premises;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.time.Duration;

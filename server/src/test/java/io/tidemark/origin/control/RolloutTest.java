@@ -871,7 +871,7 @@ class RolloutTest {
     var resume = new Command.Ticketed(ticket(story, "first"), new Command.Steer(2, false));
     story.apply(resume);
     story.apply(new Command.Ticketed(ticket(story, "second"), new Command.Steer(2, true)));
-    assertThatThrownBy(() -> story.apply(resume)).isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> story.apply(resume)).isInstanceOf(NotAllowedException.class);
     assertThat(story.control().releases().wave().paused()).isTrue();
   }
 

@@ -5,21 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Health.State;
 import io.tidemark.core.MemoryUse;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Point;
 import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.core.Tick;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Clock;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.fleet.FleetWatch;
-import io.tidemark.origin.fleet.OriginStanding;
+import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import io.tidemark.server.status.StatusAssembler;
@@ -168,7 +168,7 @@ public final class Story implements Clock {
     state.apply(command.toBytes(), context);
     assertThat(control()).as("after repeating %s", command).isEqualTo(once);
     if (!answer.refusal().isEmpty()) {
-      throw new RefusedException(answer.refusal(), answer.message());
+      throw new NotAllowedException(answer.refusal(), answer.message());
     }
   }
 
@@ -185,7 +185,7 @@ public final class Story implements Clock {
         new FeatureGate(state, watch::survey, List::of, _ -> null),
         () -> head,
         name ->
-            new OriginStanding(
+            new OriginHealth(
                 NodeInfo.own(null),
                 name.equals("origin-1"),
                 true,

@@ -6,11 +6,11 @@ import org.junit.jupiter.api.Test;
 
 class PausesTest {
   private long nanos;
-  private final Pauses pauses = new Pauses(() -> nanos);
+  private final ProcessPauses pauses = new ProcessPauses(() -> nanos);
 
   private void run(int ticks) {
     for (int i = 0; i < ticks; i++) {
-      nanos += Pauses.TICK.toNanos();
+      nanos += ProcessPauses.TICK.toNanos();
       pauses.tick();
     }
   }
@@ -19,7 +19,7 @@ class PausesTest {
   void aPauseIsKnownBeforeTheNextTickAndForAWhileAfter() {
     run(100);
     assertThat(pauses.hasJustWoken()).isFalse();
-    nanos += 30 * Pauses.TICK.toNanos();
+    nanos += 30 * ProcessPauses.TICK.toNanos();
     assertThat(pauses.hasJustWoken()).isTrue();
     run(10);
     assertThat(pauses.hasJustWoken()).isTrue();

@@ -3,8 +3,8 @@ package io.tidemark.server.routes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.tidemark.publish.build.Received;
-import io.tidemark.publish.build.Spill;
+import io.tidemark.publish.upload.Received;
+import io.tidemark.publish.work.Spill;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.fail;
 import io.tidemark.api.write.Submission;
 import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.formats.FormatException;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.node.http.ApiException;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Catalog.Transfer;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.node.Metrics;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.Hold;

@@ -2,10 +2,10 @@ package io.tidemark.sidecar.redis;
 
 import io.tidemark.client.Status;
 import io.tidemark.client.View;
-import io.tidemark.core.Deadlines;
 import io.tidemark.core.Health;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Row;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.net.Sockets;
 import java.util.ArrayList;

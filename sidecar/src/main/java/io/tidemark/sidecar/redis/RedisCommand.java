@@ -2,7 +2,7 @@ package io.tidemark.sidecar.redis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

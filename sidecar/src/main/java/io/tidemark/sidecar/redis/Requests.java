@@ -3,7 +3,7 @@ package io.tidemark.sidecar.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,11 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
@@ -14,7 +15,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class Connections {
   private static final Duration QUIET_LIMIT = Duration.ofSeconds(15);
   private static final long SILENT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /**
+   * An origin verifies larger answers on other threads. At a gigabit that is more than a core's
+   * work, and its loop also carries the stream.
+   */
+  private static final int ON_LOOP_BYTES = 64 << 10;
 
   /** A question that is implied was never sent, as a flow answers it. */
   private record Open(
@@ -114,6 +123,9 @@ final class Connections {
     /** What the flow answers next. Set only while a fragment is being handed over. */
     HistoryRequest.@Nullable Log flowNext;
 
+    /** Completes once all that has come is handed over, which it is in order. */
+    CompletableFuture<?> taken = CompletableFuture.completedFuture(null);
+
     Connection(Node node) {
       this.node = node;
       Priority priority = role == Role.SUBSCRIBER ? Priority.USUAL : Priority.SERVER;
@@ -123,11 +135,32 @@ final class Connections {
 
     @Override
     public void onFrame(byte[] frame) {
+      boolean isLarge = role == Role.ORIGIN && frame.length > ON_LOOP_BYTES;
+      if (!isLarge && taken.isDone()) {
+        take(() -> HistoryResponse.fromBytes(frame, selection));
+        return;
+      }
+      onProgress();
+      var verified = env.compute(() -> HistoryResponse.fromBytes(frame, selection));
+      taken =
+          taken
+              .thenCompose(_ -> verified)
+              .handle((response, failure) -> {
+                if (failure != null) {
+                  onClose(Failures.describe(failure));
+                } else if (!closed) {
+                  take(() -> response);
+                }
+                return null;
+              });
+    }
+
+    private void take(Supplier<HistoryResponse> decoded) {
       HistoryResponse response;
       Open asked;
       try {
         Decoder.require(link.peerMayBe(node), "its credentials are for another node");
-        response = HistoryResponse.fromBytes(frame, selection);
+        response = decoded.get();
         asked = open.get(response.id());
         if (asked == null && response.id() <= flowId) {
           onProgress(); // It was on its way when its flow ended.

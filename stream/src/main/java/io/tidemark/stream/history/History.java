@@ -8,16 +8,16 @@ import io.tidemark.bulk.Chunks;
 import io.tidemark.bulk.Download;
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Failures;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
-import io.tidemark.core.ShardDigests;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.ShardDigests;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.LogRoom;
 import io.tidemark.core.io.Loop;
 import io.tidemark.core.io.Turn;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.InsideBatchException;
 import io.tidemark.stream.StreamSettings;
@@ -26,8 +26,8 @@ import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Fragment;
 import io.tidemark.stream.log.Live;
+import io.tidemark.stream.log.LogRanges;
 import io.tidemark.stream.log.NoRoomException;
-import io.tidemark.stream.log.Stretches;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -68,7 +68,7 @@ public final class History {
   private final Bulk bulk;
   private final Supplier<List<Node>> sources;
   private final Connections connections;
-  private final StretchCache cache;
+  private final LogRangeCache cache;
   private final Unfinished unfinished;
   private final Turn turn;
   private final long aheadChanges;
@@ -122,7 +122,7 @@ public final class History {
     this.sources = sources;
     this.connections = new Connections(env, role, live.selection());
     this.cache =
-        new StretchCache(env.loop(), () -> settings.windowBytes(role), settings.heapShareBytes());
+        new LogRangeCache(env.loop(), () -> settings.windowBytes(role), settings.heapShareBytes());
     this.turn = new Turn(env, Turn.Work.FETCH_LARGE_BATCH, () -> {});
     this.unfinished = new Unfinished(env, live.selection(), () -> completing);
     this.aheadChanges = settings.sealedChanges();
@@ -152,7 +152,7 @@ public final class History {
   private void fetchAhead(long after) {
     long end = live.window().after();
     if (after < end && fetches.isEmpty() && log.problem() == null) {
-      Stretches.Stretch gap = log.held().firstGap(after, end);
+      LogRanges.Stretch gap = log.held().firstGap(after, end);
       if (gap != null && gap.after() - after <= aheadChanges) {
         read(gap.after(), live.head(), role == Role.SUBSCRIBER);
       }
@@ -282,11 +282,14 @@ public final class History {
     return sources.get().stream().filter(node -> !connections.isSilent(node)).toList();
   }
 
-  /** One answer, from this node unless it is slow or lacks that log. Nothing of it is kept. */
+  /**
+   * One answer, from this node unless it is slow or lacks that log. Nothing of it is kept. It may
+   * leave out a batch that starts before the range.
+   */
   CompletableFuture<HistoryFetch.Reply> askFirst(Node node, long after, long through) {
     return ask(
         () -> Stream.concat(Stream.of(node), bestFirst().stream()).toList(),
-        _ -> new HistoryRequest.Log(after, through, false, 0, false));
+        _ -> new HistoryRequest.Log(after, through, false, 0, false, /* adjoins= */ true));
   }
 
   Role role() {
@@ -349,7 +352,7 @@ public final class History {
     if (live.window().after() > after) {
       end = Math.min(end, live.window().after());
     }
-    Stretches.Stretch gap = log.held().firstGap(after, end);
+    LogRanges.Stretch gap = log.held().firstGap(after, end);
     return gap != null && gap.after() == after ? gap.through() : end;
   }
 

@@ -1,10 +1,10 @@
 package io.tidemark.stream.history;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.stream.log.Fragment;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +28,16 @@ record HistoryRequest(
    * @param offset how much of that batch has come already, in fragments
    * @param flows whether a fragment is to be followed by the next, under the same id, until the
    *     batch is whole or another kind of answer is given. A link has one such flow, the latest.
+   * @param adjoins whether the log through {@code after} is being asked for too. A batch that
+   *     starts before it may then be left out, if it is not the only one
    */
-  record Log(long after, long through, boolean takesSealed, int offset, boolean flows)
+  record Log(
+      long after, long through, boolean takesSealed, int offset, boolean flows, boolean adjoins)
       implements Question {
+    Log(long after, long through, boolean takesSealed, int offset, boolean flows) {
+      this(after, through, takesSealed, offset, flows, false);
+    }
+
     /** What the flow answers after this, or null if that was its last answer. */
     @Nullable Log following(HistoryResponse.Answer answer) {
       return flows
@@ -63,7 +70,7 @@ record HistoryRequest(
               1,
               to -> {
                 to.uint(1, q.after).uint(2, q.through).bool(3, q.takesSealed);
-                to.uint(4, q.offset).bool(5, q.flows);
+                to.uint(4, q.offset).bool(5, q.flows).bool(6, q.adjoins);
               });
       case Digests q -> out.message(2, to -> to.uint(1, q.version));
       case Stop _ -> out.message(3, _ -> {});
@@ -85,7 +92,13 @@ record HistoryRequest(
     return switch (kind) {
       case 1 -> {
         var log =
-            new Log(in.uint(1), in.uint(2), in.bool(3), in.upTo(4, Integer.MAX_VALUE), in.bool(5));
+            new Log(
+                in.uint(1),
+                in.uint(2),
+                in.bool(3),
+                in.upTo(4, Integer.MAX_VALUE),
+                in.bool(5),
+                in.bool(6));
         Decoder.require(log.after >= 0 && log.through > log.after, "empty range");
         yield log;
       }

@@ -1,12 +1,12 @@
 package io.tidemark.stream.history;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Selection;
-import io.tidemark.core.ShardDigests;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.digest.ShardDigests;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Fragment;
 import java.util.List;
@@ -87,7 +87,8 @@ record HistoryResponse(long id, Answer answer) {
       case Log log ->
           question instanceof HistoryRequest.Log asked
               && !log.batches.isEmpty()
-              && follows(log.batches.getFirst(), asked);
+              && (follows(log.batches.getFirst(), asked)
+                  || (asked.adjoins() && startsWithin(log.batches.getFirst(), asked)));
       case Fragmented fragmented ->
           question instanceof HistoryRequest.Log asked
               && follows(fragmented.fragment.piece(), asked)
@@ -103,6 +104,10 @@ record HistoryResponse(long id, Answer answer) {
           question instanceof HistoryRequest.Log asked && missing.through > asked.after();
       case Busy _, Unavailable _ -> true;
     };
+  }
+
+  private static boolean startsWithin(Batch batch, HistoryRequest.Log asked) {
+    return batch.after() > asked.after() && batch.after() < asked.through();
   }
 
   private static boolean follows(Batch batch, HistoryRequest.Log asked) {

@@ -4,16 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Pace;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
-import io.tidemark.core.ShardDigests;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.digest.ShardDigests;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Excerpts;
@@ -60,6 +60,9 @@ public final class HistoryServer {
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(60);
   private static final long NO_FLOW = -1;
   private static final HistoryResponse.Busy BUSY = new HistoryResponse.Busy(400);
+
+  /** Another origin asks for much at once, and its whole copy waits for the piece that is late. */
+  private static final HistoryResponse.Busy BRIEFLY_BUSY = new HistoryResponse.Busy(20);
 
   private final Env env;
   private final Live live;
@@ -176,7 +179,7 @@ public final class HistoryServer {
     }
     if (readsAtOnce >= MAX_READS_AT_ONCE
         || (resumed && (rereading || rereads.waitNanos(env.clock().nanos()) > 0))) {
-      return completedFuture(BUSY);
+      return completedFuture(peer && !resumed ? BRIEFLY_BUSY : BUSY);
     }
     readsAtOnce++;
     rereading |= resumed;
@@ -229,10 +232,13 @@ public final class HistoryServer {
     int maxBytes = peer ? Batches.READ_BYTES : maxAnswerBytes();
     Batch first = batches.getFirst();
     int length = first.packed().length;
-    return length <= maxBytes
-        ? new HistoryResponse.Log(Batches.take(batches, asked.through(), maxBytes))
-        : new HistoryResponse.Fragmented(
-            Fragment.of(first, asked.offset() < length ? asked.offset() : 0, maxBytes));
+    if (length > maxBytes) {
+      return new HistoryResponse.Fragmented(
+          Fragment.of(first, asked.offset() < length ? asked.offset() : 0, maxBytes));
+    }
+    List<Batch> taken = Batches.take(batches, asked.through(), maxBytes);
+    boolean comesAnyway = asked.adjoins() && first.after() < asked.after() && taken.size() > 1;
+    return new HistoryResponse.Log(comesAnyway ? taken.subList(1, taken.size()) : taken);
   }
 
   /** Another origin is told why, as it waits for that log before it serves. */
@@ -318,7 +324,9 @@ public final class HistoryServer {
       if (open >= MAX_OPEN_PER_LINK
           || link.queuedBytes() > MAX_QUEUED_BYTES
           || scarceFor(request.role()).filter(SpareLink::isCrowded).isPresent()) {
-        link.send(new HistoryResponse(request.id(), BUSY).toBytes());
+        link.send(
+            new HistoryResponse(request.id(), request.role() == Role.ORIGIN ? BRIEFLY_BUSY : BUSY)
+                .toBytes());
         return;
       }
       open++;

@@ -14,8 +14,14 @@ import org.slf4j.LoggerFactory;
 public final class OldLogCopy {
   private static final Logger LOG = LoggerFactory.getLogger(OldLogCopy.class);
 
-  /** A block takes a few seconds, so little time goes on the pause between two. */
+  /** The first block, which takes about a second at a gigabit. */
   private static final int STRETCHES_A_BLOCK = 32;
+
+  /**
+   * The link idles for three round trips between two blocks, so they double up to so many times the
+   * first. A restart ends its block before it serves, so they grow no further.
+   */
+  private static final int MOST_GROWTH = 8;
 
   private final BatchLog log;
   private final History history;
@@ -27,6 +33,7 @@ public final class OldLogCopy {
 
   private volatile long after;
   private boolean running;
+  private int growth = 1;
 
   public OldLogCopy(BatchLog log, History history, Refill refill, StreamSettings settings) {
     this.log = log;
@@ -65,7 +72,7 @@ public final class OldLogCopy {
     }
     running = true;
     long end = through;
-    long start = Math.max(after, end - blockChanges);
+    long start = Math.max(after, end - growth * blockChanges);
     refill
         .fill(start, end)
         .thenCompose(_ -> log.sync())
@@ -81,6 +88,7 @@ public final class OldLogCopy {
             LOG.info("this origin has copied all of the retained log");
           } else if (through == end) {
             through = start;
+            growth = Math.min(MOST_GROWTH, 2 * growth);
             resume(after);
           }
         });

@@ -1,10 +1,10 @@
 package io.tidemark.stream.history;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Fragment;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package io.tidemark.stream.history;
 
 import io.tidemark.core.Failures;
 import io.tidemark.core.Role;
-import io.tidemark.core.io.Clock;
+import io.tidemark.core.io.Env;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
-import io.tidemark.stream.log.Stretches;
+import io.tidemark.stream.log.LogRanges;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +25,8 @@ public final class Refill {
   private long previousHead;
   private volatile @Nullable LostLog lost;
 
-  public Refill(Clock clock, Live live, BatchLog log, History history, StreamSettings settings) {
-    this.ahead = new ReadAhead(clock, history, settings.heapShareBytes());
+  public Refill(Env env, Live live, BatchLog log, History history, StreamSettings settings) {
+    this.ahead = new ReadAhead(env, history, settings.heapShareBytes());
     this.live = live;
     this.log = log;
     this.history = history;
@@ -72,7 +72,7 @@ public final class Refill {
     return last == null || log.held().hasAfter(last.after()) ? null : last;
   }
 
-  private void noteIfLost(Stretches.Stretch gap, Throwable failure) {
+  private void noteIfLost(LogRanges.Stretch gap, Throwable failure) {
     if (failure instanceof HistoryFetch.MissingEverywhere missing
         && log.problem() == null
         && !log.isQueued(gap.after())) {
@@ -82,7 +82,7 @@ public final class Refill {
 
   private void step(
       long after, long through, ReadAhead.Reader reader, CompletableFuture<Void> done) {
-    Stretches.Stretch gap = log.held().firstGap(Math.max(after, history.logAfter()), through);
+    LogRanges.Stretch gap = log.held().firstGap(Math.max(after, history.logAfter()), through);
     if (gap == null) {
       done.complete(null);
       return;

@@ -1,8 +1,8 @@
 package io.tidemark.stream.history;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.LogRoom;
 import io.tidemark.core.io.Loop;

@@ -1,9 +1,9 @@
 package io.tidemark.stream.log;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
 
 /** A large batch that is arriving in {@link Fragment}s. They may come from several parents. */
 public final class Assembly {

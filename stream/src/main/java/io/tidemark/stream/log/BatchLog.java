@@ -71,7 +71,7 @@ public final class BatchLog {
   // Guarded by this.
   private @Nullable String interimName;
   private List<Batch> waiting = new ArrayList<>();
-  private final Backlog backlog;
+  private final DiskBacklog backlog;
   private int jobs;
   private long movedNanos;
   private boolean timerSet;
@@ -91,7 +91,7 @@ public final class BatchLog {
     this.disk = disk;
     this.segmentBytes = settings.segmentBytes();
     this.backlog =
-        new Backlog(
+        new DiskBacklog(
             durable ? MAX_WAITING_DURABLE_BYTES : MAX_WAITING_BYTES, settings.heapShareBytes());
     this.durable = durable;
     this.current = target("none", _ -> {});
@@ -156,7 +156,7 @@ public final class BatchLog {
   }
 
   /** The positions that are written. */
-  public Stretches held() {
+  public LogRanges held() {
     return current.segments().held();
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.stream.log;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.Decoder;
 import java.util.List;
 
 /** What every holder of consecutive batches needs. */

@@ -5,10 +5,10 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.github.luben.zstd.ZstdException;
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import java.lang.ref.Cleaner;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,10 +38,10 @@ public final class Codebook {
   private static final int PIECE_BYTES = 1 << 10;
 
   /**
-   * Every change waits for the packing. Level 6 saves 3% of the bytes, and takes four times as
+   * Every change waits for the packing. Level 6 saves 3% of the bytes, and takes three times as
    * long.
    */
-  private static final int LEVEL = 1;
+  private static final int LEVEL = 3;
 
   /** A longer run goes as it is stored: coding it would hold the loop up for over half a ms. */
   private static final int RUN_BYTES = 32 << 10;
@@ -73,6 +73,9 @@ public final class Codebook {
 
   /** Takes about 70 ms. Gives nothing if zstd finds too little in these batches to learn from. */
   static Optional<Codebook> learn(List<Batch> batches) {
+    if (batches.isEmpty()) {
+      return Optional.empty();
+    }
     var sample = new Encoder(SAMPLE_BYTES);
     for (int i = batches.size() - 1; i >= 0 && sample.length() < SAMPLE_BYTES; i--) {
       byte[] raw = batches.get(i).raw();

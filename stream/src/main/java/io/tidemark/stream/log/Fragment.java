@@ -1,10 +1,10 @@
 package io.tidemark.stream.log;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import java.util.Arrays;
 
 /**

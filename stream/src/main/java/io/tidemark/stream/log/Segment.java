@@ -1,9 +1,9 @@
 package io.tidemark.stream.log;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Disk;
 import java.io.IOException;
 import java.util.ArrayList;

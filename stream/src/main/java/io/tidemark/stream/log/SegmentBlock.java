@@ -1,13 +1,13 @@
 package io.tidemark.stream.log;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Compression;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.HeapShare;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.LogRoom;
 import java.io.IOException;

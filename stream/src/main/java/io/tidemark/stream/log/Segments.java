@@ -32,7 +32,7 @@ final class Segments {
   private final Selection selection;
   private final long segmentBytes;
   private final boolean durable;
-  private final Stretches held = new Stretches();
+  private final LogRanges held = new LogRanges();
   private final AtomicLong bytes = new AtomicLong();
   private final TreeMap<Long, Segment> byAfter = new TreeMap<>();
 
@@ -58,7 +58,7 @@ final class Segments {
   }
 
   /** Safe on any thread. */
-  Stretches held() {
+  LogRanges held() {
     return held;
   }
 
@@ -336,7 +336,7 @@ final class Segments {
   }
 
   private boolean isFree(Batch batch) {
-    return new Stretches.Stretch(batch.after(), batch.through())
+    return new LogRanges.Stretch(batch.after(), batch.through())
         .equals(held.firstGap(batch.after(), batch.through()));
   }
 

@@ -130,11 +130,15 @@ public final class Window {
    * bytes.
    */
   public boolean isFarBehind(long position, long bytes) {
+    return lagNanos(position) > YOUNG_NANOS && (position < after() || bytesAfter(position) > bytes);
+  }
+
+  /** For how long the window has had what follows a position; for ever, if it has lost that. */
+  public long lagNanos(long position) {
     if (position >= head || position < after()) {
-      return position < head;
+      return position < head ? Long.MAX_VALUE : 0;
     }
-    return bytesAfter(position) > bytes
-        && clock.nanos() - arrivals.get(indexAfter(position)).nanos() > YOUNG_NANOS;
+    return clock.nanos() - arrivals.get(indexAfter(position)).nanos();
   }
 
   /** For a position that the window covers. */

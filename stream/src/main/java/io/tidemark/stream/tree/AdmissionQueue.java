@@ -1,25 +1,22 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.Node;
 import io.tidemark.core.Selection;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.OriginLoad;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets as many subscribers follow an origin as its link and its stream's thread can bear, and keeps
- * the rest in line. One that waits stays connected: it goes on reporting, and takes its batches
- * from a stand-in.
+ * Lets as many subscribers of one table follow an origin as the {@link OriginLoad} and the delay of
+ * their frames allow, and keeps the rest in line. One that waits stays connected: it goes on
+ * reporting, and takes its batches from a stand-in.
  */
 final class AdmissionQueue {
   private static final Logger LOG = LoggerFactory.getLogger(AdmissionQueue.class);
@@ -52,15 +49,11 @@ final class AdmissionQueue {
   /** A link that is full with less than this share of it left for catching up takes no more. */
   private static final double MIN_SPARE_SHARE = 0.15;
 
-  /** In this time a child shows whether it has a stand-in. */
-  private static final long STAND_IN_NANOS = Duration.ofSeconds(2).toNanos();
+  /** In this time and a round, a child shows whether it has a stand-in. */
+  private static final long STAND_IN_NANOS = Duration.ofMillis(1600).toNanos();
 
   private static final long EASE_NANOS = Duration.ofMinutes(1).toNanos();
 
-  /** Fewer take under a third of the thread, so if it is late, the machine is busy with others. */
-  private static final int MIN_TO_LOAD_THREAD = 200;
-
-  private static final int MAX_DRAWS = 4;
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -85,6 +78,8 @@ final class AdmissionQueue {
 
   private final Env env;
   private final Feeder feeder;
+  private final OriginLoad load;
+  private final OriginLoad.Part part;
   private final Overload overload = new Overload();
   private final CatchUpRate rate = new CatchUpRate();
 
@@ -97,6 +92,7 @@ final class AdmissionQueue {
   private final Map<Selection, List<Child>> standInsWith = new HashMap<>();
 
   private volatile int waiting;
+  private int children;
   private long delayedNanos = Live.NEVER;
   private long waitedNanos = Live.NEVER;
   private long caughtUpNanos = Live.NEVER;
@@ -110,7 +106,9 @@ final class AdmissionQueue {
   private long sentBeforePeriod;
   private long caughtUpBytes;
 
-  AdmissionQueue(Env env, Feeder feeder) {
+  AdmissionQueue(Env env, OriginLoad load, Feeder feeder) {
+    this.load = load;
+    this.part = load.join();
     this.env = env;
     this.feeder = feeder;
   }
@@ -123,13 +121,14 @@ final class AdmissionQueue {
     }
     if (fed.size() < Overload.ALWAYS_FED && line.isEmpty() && now - waitedNanos > CALM_NANOS) {
       start(child);
-    } else if (line.isEmpty() && hasRoom(now)) {
+    } else if (line.isEmpty() && hasRoom(now) && fed.size() < share()) {
       // It must not hear of a line unless it is left in one.
       advance(child);
     }
     if (!fed.contains(child)) {
+      child.linedNanos = now;
       line.add(child);
-      waiting = line.size();
+      count();
       feeder.stop(child);
     }
     lookSoon();
@@ -138,30 +137,34 @@ final class AdmissionQueue {
   void remove(Child child) {
     fed.remove(child);
     line.remove(child);
+    count();
+  }
+
+  /** Says how many children the table has, with those that only poll. */
+  void onChildren(int greeted) {
+    children = greeted;
+    count();
+  }
+
+  private void count() {
     waiting = line.size();
+    part.count(children, fed.size());
+  }
+
+  /** See {@link OriginLoad#roundNanos}. */
+  long roundNanos() {
+    return load.roundNanos();
+  }
+
+  private int share() {
+    return Math.max(Overload.ALWAYS_FED, load.share());
   }
 
   boolean isWaiting(Child child) {
     return line.contains(child);
   }
 
-  /**
-   * Of a few random ones that are fed, the last heard from in the child's zone, as a silent one may
-   * be frozen.
-   */
-  @Nullable Node standInFor(Child child) {
-    List<Child> standIns = standInsFor(child);
-    return Stream.generate(() -> standIns.get(env.random().nextInt(standIns.size())))
-        .limit(Math.min(MAX_DRAWS, standIns.size()))
-        .max(
-            Comparator.comparing((Child it) ->
-                    it.node != null && child.node != null && it.node.sameZone(child.node))
-                .thenComparingLong(it -> it.heardNanos))
-        .map(it -> it.node)
-        .orElse(null);
-  }
-
-  private List<Child> standInsFor(Child child) {
+  List<Child> standInsFor(Child child) {
     return standInsWith.computeIfAbsent(
         child.selection, wanted -> fed.stream().filter(it -> it.selection.covers(wanted)).toList());
   }
@@ -202,11 +205,12 @@ final class AdmissionQueue {
     looking = false;
     standInsWith.clear();
     long now = env.clock().nanos();
+    long ofNodeNanos = load.onLook(now - dueNanos, now);
+    long lateNanos = fed.size() < Overload.ALWAYS_FED ? 0 : ofNodeNanos;
     long linkNanos = linkDelayNanos();
     if (linkNanos >= Overload.TARGET_NANOS && now >= easedUntilNanos) {
       ease(now);
     }
-    long lateNanos = fed.size() < MIN_TO_LOAD_THREAD ? 0 : now - dueNanos;
     long delayNanos = Math.max(lateNanos, linkNanos);
     delayed = delayNanos >= Overload.TARGET_NANOS;
     delayedNanos = delayed ? now : delayedNanos;
@@ -222,10 +226,11 @@ final class AdmissionQueue {
     if (excess > 0) {
       shed(excess, lateNanos >= Overload.TARGET_NANOS);
       LOG.warn(
-          "frames are delayed by {} ms: feeding {} subscribers, while {} wait",
+          "frames are delayed by {} ms: feeding {} subscribers, while {} wait and ask every {} ms",
           delayNanos / 1_000_000,
           fed.size(),
-          line.size());
+          line.size(),
+          roundNanos() / 1_000_000);
     }
     if (line.isEmpty() || overload.isAtLimit(fed.size(), now)) {
       beginPeriod(now);
@@ -260,14 +265,18 @@ final class AdmissionQueue {
     }
   }
 
-  private boolean mayStayWithStandIn(Child child, long now) {
-    return now < easedUntilNanos
-        && fed.size() >= easedCount
-        && (hasStandIn(child, now) || easedUntilNanos - now > EASE_NANOS - STAND_IN_NANOS);
+  /** Past so many, a child is fed only once stand-ins have had their time and have failed it. */
+  private boolean mayStayWithStandIn(Child child, int most, long now) {
+    long triedNanos = now - Math.max(child.linedNanos, easedUntilNanos - EASE_NANOS);
+    return fed.size() >= most && (hasStandIn(child, now) || isRecent(triedNanos));
   }
 
-  private static boolean hasStandIn(Child child, long now) {
-    return now - child.standInNanos < STAND_IN_NANOS;
+  private boolean hasStandIn(Child child, long now) {
+    return isRecent(now - child.standInNanos);
+  }
+
+  private boolean isRecent(long ageNanos) {
+    return ageNanos < STAND_IN_NANOS + roundNanos();
   }
 
   private void beginPeriod(long now) {
@@ -295,28 +304,32 @@ final class AdmissionQueue {
   }
 
   /**
-   * The newest go, so that the others stay current. Unless the thread is late for all, only those
+   * The newest go, so that the others stay current. Unless the origin is late for all, only those
    * that are delayed go: they may be cut off, while the link is free.
    */
-  private void shed(int count, boolean threadIsLate) {
+  private void shed(int count, boolean originIsLate) {
     stop(
         fed.reversed().stream()
-            .filter(child -> threadIsLate || child.sendDelayNanos() >= Overload.TARGET_NANOS)
+            .filter(child -> originIsLate || child.sendDelayNanos() >= Overload.TARGET_NANOS)
             .limit(count)
             .toList());
   }
 
-  private void stop(List<Child> children) {
-    children.forEach(fed::remove);
-    children.forEach(line::addFirst);
-    waiting = line.size();
-    children.forEach(feeder::stop);
+  private void stop(List<Child> stopped) {
+    for (Child child : stopped) {
+      fed.remove(child);
+      line.addFirst(child);
+      child.linedNanos = env.clock().nanos();
+    }
+    count();
+    stopped.forEach(feeder::stop);
   }
 
   private void admit(long now) {
     int clogged = 0;
+    int most = Math.min(share(), now < easedUntilNanos ? easedCount : Integer.MAX_VALUE);
     for (Child next : line.stream().limit(FRONT).toList()) {
-      if (mayStayWithStandIn(next, now) || next.sendDelayNanos() > SLOW_CHILD_NANOS) {
+      if (mayStayWithStandIn(next, most, now) || next.sendDelayNanos() > SLOW_CHILD_NANOS) {
         line.addLast(next);
       } else if (!hasRoom(now) || clogged == MAX_CLOGGED) {
         return;
@@ -329,7 +342,8 @@ final class AdmissionQueue {
   }
 
   private boolean hasRoom(long now) {
-    return !delayed && !rate.isSpent() && !overload.isAtLimit(fed.size(), now);
+    boolean allowed = fed.size() < share() || !load.isFull();
+    return allowed && !delayed && !rate.isSpent() && !overload.isAtLimit(fed.size(), now);
   }
 
   /** Takes the child as far as the allowance goes, and starts it if that is far enough. */
@@ -348,8 +362,9 @@ final class AdmissionQueue {
 
   private void start(Child child) {
     long before = child.sentBytes;
-    remove(child);
+    line.remove(child);
     fed.add(child);
+    count();
     standInsWith.values().removeIf(List::isEmpty);
     feeder.start(child);
     charge(Math.max(MIN_CHARGE_BYTES, child.sentBytes - before));

@@ -2,8 +2,8 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
-import io.tidemark.core.Rendezvous;
 import io.tidemark.core.Role;
+import io.tidemark.core.fleet.Rendezvous;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

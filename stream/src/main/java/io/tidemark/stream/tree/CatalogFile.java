@@ -2,9 +2,9 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
-import io.tidemark.core.VersionStates;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.VersionStates;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,14 +1,14 @@
 package io.tidemark.stream.tree;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Link;
 import io.tidemark.stream.Report;
@@ -69,8 +69,16 @@ final class Child implements Link.Receiver {
   long sentBytes;
   long heardNanos;
 
-  /** When it last showed that a stand-in keeps it within a second. */
+  /** When it last joined an origin's line. */
+  long linedNanos = Live.NEVER;
+
+  /** When it last showed that it keeps current while in line. */
   long standInNanos = Live.NEVER;
+
+  /** Where its last voucher ended, until it asks again; otherwise 0. */
+  long vouchedThrough;
+
+  int standInsFailed;
 
   private boolean skipped;
   private boolean closed;
@@ -164,7 +172,7 @@ final class Child implements Link.Receiver {
             "its credentials are not those of a " + hello.node().role().word() + " of that name");
         ownMillis = hello.intervalMillis();
         selection = hello.selection();
-        owner.greet(this, hello.node());
+        owner.greet(this, hello);
       }
       case Up.Ping ping -> {
         if (link.queuedBytes() < 2L * Limits.BATCH_BYTES) {

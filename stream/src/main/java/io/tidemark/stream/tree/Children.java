@@ -6,6 +6,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Plane;
+import io.tidemark.stream.OriginLoad;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.history.SpareLink;
@@ -56,11 +57,13 @@ public final class Children {
   private final BooleanSupplier rooted;
   private final Consumer<List<Report>> reports;
   private final Set<Child> all = new LinkedHashSet<>();
-  private final Lanes lanes;
+  private final ParentLanes lanes;
   private final Frames frames;
   private final Asks asks;
-  private final Backlog backlog;
+  private final CatchUpQueue backlog;
   private final AdmissionQueue admission;
+  private final OriginLoad load;
+  private final VoucherRounds vouchers;
   private final FullLink link;
   private final AtomicInteger following = new AtomicInteger();
   private Supplier<@Nullable Catalog> offered;
@@ -84,9 +87,10 @@ public final class Children {
     this.live = live;
     this.rooted = rooted;
     this.reports = reports;
-    admission = new AdmissionQueue(env, new Feeder());
+    load = settings.audience().get().load();
+    admission = new AdmissionQueue(env, load, new Feeder());
     link = new FullLink(env.clock());
-    lanes = new Lanes(env, self.role(), live, settings, this::serveRound);
+    lanes = new ParentLanes(env, self.role(), live, settings, this::serveRound);
     offered = live::catalog;
     frames =
         new Frames(
@@ -99,9 +103,10 @@ public final class Children {
             rooted,
             () -> draining,
             this::isFullFor,
-            this::millisForStandbys);
+            this::millisWithoutLane);
+    vouchers = new VoucherRounds(env, live.window(), frames, admission);
     asks = new Asks(env, live.window(), frames, settings);
-    backlog = new Backlog(env.loop(), frames);
+    backlog = new CatchUpQueue(env.loop(), frames);
   }
 
   /** Starts to take children. */
@@ -129,6 +134,11 @@ public final class Children {
   /** What the stream leaves of an origin's link. */
   public SpareLink spareLink() {
     return admission.gaps;
+  }
+
+  /** See {@link OriginLoad#onRaftDelay}. Safe on any thread. */
+  public void onRaftDelay(Duration delay) {
+    load.onRaftDelay(delay, env.clock().nanos());
   }
 
   /** Sends the children whatever is new, as soon as their lanes allow. */
@@ -175,7 +185,8 @@ public final class Children {
         : Math.clamp(ROOM_BYTES / (following() + 1), MIN_ROOM_BYTES, MAX_ROOM_BYTES);
   }
 
-  void greet(Child child, Node node) {
+  void greet(Child child, Up.Hello hello) {
+    Node node = hello.node();
     Catalog catalog = live.catalog();
     if (draining) {
       child.refuse("it is stopping", RETRY_LATER.dividedBy(3));
@@ -186,10 +197,10 @@ public final class Children {
     } else if (node.role() == Role.SUBSCRIBER && greeted >= MAX_CONNECTIONS) {
       child.refuse("it has as many subscribers as it admits", RETRY_LATER);
     } else {
-      greeted++;
+      admission.onChildren(++greeted);
       child.node = node;
       child.outOfOrder = !Candidates.mayFeed(self, node);
-      frames.sendCatalog(child);
+      frames.sendFirstCatalog(child, hello.catalogHash());
       serveNow(child);
     }
   }
@@ -240,9 +251,8 @@ public final class Children {
   }
 
   void onVouch(Child child, Up.Vouch asked) {
-    if (admission.isWaiting(child) && child.hasRoom() && !admission.startIfFirstOfItsKind(child)) {
-      frames.sendVoucher(child, asked, admission.standInFor(child), admission.isDelayed());
-      frames.endRound();
+    if (admission.isWaiting(child)) {
+      vouchers.add(child, asked);
     }
   }
 
@@ -270,6 +280,7 @@ public final class Children {
 
   void remove(Child child) {
     greeted -= all.remove(child) && child.node != null ? 1 : 0;
+    admission.onChildren(greeted);
     standBy(child);
   }
 
@@ -301,9 +312,14 @@ public final class Children {
     return child.lane == null && child.needsAdmission() && admission.waiting() > 0;
   }
 
-  /** More than the longest interval says that this node is overloaded, so no child moves to it. */
-  private int millisForStandbys() {
-    return Math.max(lanes.usualMillis(), link.isFull() ? Lane.LONGEST_MILLIS + 1 : 0);
+  /**
+   * A standby states what the child would get, and children poll and ask for vouchers by that. More
+   * than the longest interval says that this node is overloaded, so no child moves to it.
+   */
+  private int millisWithoutLane(Child child) {
+    return isFullFor(child)
+        ? (int) (load.roundNanos() / StandInIntake.INTERVALS_A_ROUND / 1_000_000)
+        : Math.max(lanes.usualMillis(), link.isFull() ? Lane.LONGEST_MILLIS + 1 : 0);
   }
 
   private void serveRound(Collection<Child> children) {

@@ -2,14 +2,14 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Node;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.log.Batches;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Fragment;
@@ -38,6 +38,9 @@ sealed interface Down {
   record Pong(long childNanos, long parentNanos) implements Down {}
 
   record NewCatalog(Catalog catalog) implements Down {}
+
+  /** Comes instead of the first {@link NewCatalog}, if the {@link Up.Hello} named that one. */
+  record SameCatalog() implements Down {}
 
   /** Later frames on this link may be coded with it. */
   record NewCodebook(Codebook book) implements Down {}
@@ -149,6 +152,7 @@ sealed interface Down {
       case NewCodebook m -> out.message(7, to -> to.value(1, m.book, Codebook::encode));
       case Fragmented m -> out.message(8, m.fragment, Fragment::write);
       case Voucher m -> out.message(9, m::write);
+      case SameCatalog _ -> out.message(10, _ -> {});
     }
     return bytes.toBytes();
   }
@@ -188,6 +192,7 @@ sealed interface Down {
       case 7 -> new NewCodebook(in.value(1, Codebook::decode));
       case 8 -> new Fragmented(Fragment.read(in));
       case 9 -> Voucher.read(in);
+      case 10 -> new SameCatalog();
       default -> null;
     };
   }

@@ -1,8 +1,8 @@
 package io.tidemark.stream.tree;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.stream.log.Assembly;
 import io.tidemark.stream.log.Fragment;

@@ -2,10 +2,10 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Role;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Clock;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Batches;

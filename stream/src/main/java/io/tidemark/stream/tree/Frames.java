@@ -4,10 +4,11 @@ import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Selection;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
+import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Env;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Codebooks;
 import io.tidemark.stream.log.Fragment;
@@ -18,9 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,9 @@ final class Frames {
    */
   private static final long CATCH_UP_BYTES = 2 << 20;
 
-  /** A subscriber that lacks more, and is not in step, waits its turn in the {@link Backlog}. */
+  /**
+   * A subscriber that lacks more, and is not in step, waits its turn in the {@link CatchUpQueue}.
+   */
   private static final long AT_ONCE_BYTES = 64 << 10;
 
   /** Stands in for the cursor of a child that is sent no batches. */
@@ -78,6 +81,8 @@ final class Frames {
   /** A frame, and the position that it takes a child to. */
   private record Encoded(List<byte[]> wire, long cursor) {}
 
+  private record EncodedCatalog(Catalog catalog, List<byte[]> wire, ChunkId hash) {}
+
   /** Where a fragment starts. */
   private record Cut(long after, Selection selection, int offset) {}
 
@@ -91,11 +96,10 @@ final class Frames {
   private final BooleanSupplier rooted;
   private final BooleanSupplier draining;
   private final Predicate<Child> isFullFor;
-  private final IntSupplier usualMillis;
+  private final ToIntFunction<Child> millisWithoutLane;
   private final Map<Need, Encoded> round = new HashMap<>();
   private final Map<Cut, List<byte[]>> roundFragments = new HashMap<>();
-  private @Nullable Catalog encodedCatalog;
-  private List<byte[]> catalogWire = List.of();
+  private @Nullable EncodedCatalog lastCatalog;
 
   /** {@code onCut} is given a child that can go on, as its next batch has been cut. */
   Frames(
@@ -107,13 +111,13 @@ final class Frames {
       BooleanSupplier rooted,
       BooleanSupplier draining,
       Predicate<Child> isFullFor,
-      IntSupplier usualMillis) {
-    this.usualMillis = usualMillis;
+      ToIntFunction<Child> millisWithoutLane) {
+    this.millisWithoutLane = millisWithoutLane;
     this.clock = env.clock();
     this.books = new Codebooks(env, live.window());
     this.selected = selected;
     this.onCut = onCut;
-    this.vouchers = new Vouchers();
+    this.vouchers = new Vouchers(live.window(), selected);
     this.live = live;
     this.offered = offered;
     this.rooted = rooted;
@@ -142,10 +146,6 @@ final class Frames {
   void sendVoucher(Child child, Up.Vouch asked, @Nullable Node standIn, boolean delayed) {
     Window window = live.window();
     sendCatalog(child);
-    if (asked.after() > child.cursor) {
-      child.cursor = asked.after();
-      child.standInNanos = window.isFarBehind(child.cursor, 0) ? Live.NEVER : clock.nanos();
-    }
     // Stand-ins may hold far less than this window. The gap costs this link, so it waits for room.
     boolean skips =
         child.cursor < window.after()
@@ -173,9 +173,10 @@ final class Frames {
   }
 
   private void vouch(Child child, long after, Node standIn) {
-    List<Batch> batches = selected.read(after, child.selection, Vouchers.MAX_BYTES);
-    if (!batches.isEmpty()) {
-      child.send(vouchers.of(after, batches, standIn).toWire(Codebook.NONE));
+    Down.Voucher voucher = vouchers.of(after, child.selection, standIn);
+    if (voucher != null) {
+      child.vouchedThrough = voucher.through();
+      child.send(voucher.toWire(Codebook.NONE));
     }
   }
 
@@ -249,7 +250,7 @@ final class Frames {
   }
 
   private Codebook sendCodebook(Child child) {
-    Codebook book = books.next(child.sentBook, interval(child));
+    Codebook book = books.next(child.sentBook, child.selection, interval(child));
     if (book != child.sentBook) {
       child.sentBook = book;
       child.send(List.of(new Down.NewCodebook(book).toBytes()));
@@ -317,15 +318,8 @@ final class Frames {
     return batch != null && batch.packed().length > WHOLE_BYTES;
   }
 
-  /**
-   * A standby states what the child would get. Children poll by the interval, and thousands may be
-   * waiting for room.
-   */
   private int interval(Child child) {
-    if (child.lane != null) {
-      return child.lane.intervalMillis();
-    }
-    return isFullFor.test(child) ? Lane.LONGEST_MILLIS : usualMillis.getAsInt();
+    return child.lane != null ? child.lane.intervalMillis() : millisWithoutLane.applyAsInt(child);
   }
 
   /** Sends as much of the batch as the child has room for. Returns whether that was the rest. */
@@ -351,17 +345,30 @@ final class Frames {
     return child.fragmentedAfter == child.cursor ? child.fragmentedBytes : 0;
   }
 
+  /** A fleet that has lost its relays all calls at once, and its catalogs would fill the link. */
+  void sendFirstCatalog(Child child, @Nullable ChunkId held) {
+    Catalog catalog = offered.get();
+    if (catalog != null && encoded(catalog).hash().equals(held)) {
+      child.sentCatalog = catalog;
+      child.send(List.of(new Down.SameCatalog().toBytes()));
+    }
+    sendCatalog(child);
+  }
+
   void sendCatalog(Child child) {
     Catalog catalog = offered.get();
-    if (catalog == null || child.sentCatalog == catalog) {
-      return;
+    if (catalog != null && child.sentCatalog != catalog) {
+      child.sentCatalog = catalog;
+      child.send(encoded(catalog).wire());
     }
-    if (encodedCatalog != catalog) {
-      encodedCatalog = catalog;
-      catalogWire = new Down.NewCatalog(catalog).toWire(Codebook.NONE);
+  }
+
+  private EncodedCatalog encoded(Catalog catalog) {
+    if (lastCatalog == null || lastCatalog.catalog() != catalog) {
+      List<byte[]> wire = new Down.NewCatalog(catalog).toWire(Codebook.NONE);
+      lastCatalog = new EncodedCatalog(catalog, wire, Up.Hello.hashOf(catalog));
     }
-    child.sentCatalog = catalog;
-    child.send(catalogWire);
+    return lastCatalog;
   }
 
   /** Forgets the frames made so far, before the head can move. */

@@ -3,7 +3,7 @@ package io.tidemark.stream.tree;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Clock;
 import io.tidemark.stream.history.History;
-import io.tidemark.stream.log.Stretches.Stretch;
+import io.tidemark.stream.log.LogRanges.Stretch;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

@@ -46,6 +46,9 @@ final class Lane {
   /** How long past a slot the lane waits for the next one's first batch. */
   static final long SLACK_NANOS = Duration.ofMillis(3).toNanos();
 
+  /** How far the stamps of evenly spaced batches may waver, up to a tenth of a slot. */
+  private static final int WAVER_MILLIS = 2;
+
   /** A tick waits longer, as a frame that carries nothing else uses no slot. */
   private static final long TICK_SLACK_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -67,8 +70,14 @@ final class Lane {
   private long servedMillis;
   private long servedNanos = Live.NEVER;
 
-  /** Batches saved before this time, on the log's clock, are of a slot that has had its frame. */
+  /** The start of the first slot that has had no frame, on the log's clock. */
   private long nextSlotMillis;
+
+  /**
+   * Batches saved before this time are held. If the last frame left at a slot's very edge, it is a
+   * little before the next slot, or a batch that wavers there would keep missing its frame.
+   */
+  private long opensAtMillis;
 
   /** They are held no longer than this, as the next slot may have no batch. */
   private long heldUntilNanos = Live.NEVER;
@@ -181,7 +190,7 @@ final class Lane {
     SlotClock shared = env.loop().slotClock();
     if (shared != null && !awaitsSlot && live.head() != servedHead) {
       awaitsSlot = true;
-      shared.await(nextSlotMillis, () -> env.loop().execute(this::onSharedSlot));
+      shared.await(opensAtMillis, () -> env.loop().execute(this::onSharedSlot));
     }
     if (straggler == null || dueNanos < stragglerNanos) {
       cancelStraggler();
@@ -192,7 +201,7 @@ final class Lane {
 
   private boolean opensSlot() {
     Batch newest = live.window().newest();
-    return newest == null || slotMillis(newest) >= nextSlotMillis;
+    return newest == null || slotMillis(newest) >= opensAtMillis;
   }
 
   /** How far the log's clock has come, with this as the newest batch. */
@@ -282,9 +291,13 @@ final class Lane {
       takenSlotMillis = interval > leastMillis ? Long.MAX_VALUE : nextSlotMillis;
       // A frame that the timer sent counts as the next slot's, or sparse writes would get two each.
       nextSlotMillis = slotAfter(savedAtMillis + interval, interval);
-      holdNanos -= slackNanos;
+      // The slack moves such frames on until a batch opens a slot again, if the clock runs at all.
+      holdNanos -= savedAtMillis > servedMillis ? 0 : slackNanos;
       spareSlots = Math.max(0, spareSlots - SLOTS_A_SPARE / 4);
     }
+    int waver = Math.min(WAVER_MILLIS, interval / 10);
+    opensAtMillis =
+        Math.clamp(savedAtMillis + interval - waver, nextSlotMillis - waver, nextSlotMillis);
     servedMillis = savedAtMillis;
     heldUntilNanos = servedNanos + holdNanos;
   }

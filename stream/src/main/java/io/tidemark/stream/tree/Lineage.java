@@ -12,7 +12,7 @@ import io.tidemark.stream.InsideBatchException;
 import io.tidemark.stream.history.History;
 import io.tidemark.stream.log.BatchLog;
 import io.tidemark.stream.log.Live;
-import io.tidemark.stream.log.Stretches.Stretch;
+import io.tidemark.stream.log.LogRanges.Stretch;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -2,15 +2,15 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Features;
 import io.tidemark.core.Limits;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Tick;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Loop;
@@ -74,6 +74,9 @@ final class Parent implements Link.Receiver {
   private final PeerClock clock = new PeerClock();
   private final long openedNanos;
 
+  /** The catalog that its greeting named, until the first has come. */
+  private @Nullable Catalog held;
+
   private @Nullable Catalog catalog;
   private List<String> missingFeatures = List.of();
   private Codebook book = Codebook.NONE;
@@ -106,11 +109,13 @@ final class Parent implements Link.Receiver {
   Parent(
       Env env,
       Up.Hello hello,
+      @Nullable Catalog held,
       Node node,
       Function<Link.Receiver, Link> dial,
       Owner owner,
       double luck) {
     this.luck = luck;
+    this.held = held;
     this.env = env;
     this.node = node;
     this.owner = owner;
@@ -121,7 +126,7 @@ final class Parent implements Link.Receiver {
     owingSinceNanos = openedNanos;
     // The ping goes first, so that every frame comes after a pong and its tick can be converted.
     ping(openedNanos);
-    send(hello);
+    send(hello.holding(held));
   }
 
   /** Its catalog, which comes before its first frame. */
@@ -384,11 +389,8 @@ final class Parent implements Link.Receiver {
         }
         clock.sample(pong.childNanos(), pong.parentNanos());
       }
-      case Down.NewCatalog news -> {
-        Decoder.require(link.peerMayBe(node), "its credentials are for another node");
-        catalog = news.catalog();
-        missingFeatures = Features.missing(catalog.features());
-      }
+      case Down.NewCatalog news -> take(news.catalog());
+      case Down.SameCatalog _ -> take(held);
       case Down.NewCodebook news -> book = news.book();
       case Down.Jump jump -> {
         Decoder.require(hasAnswered(), "a jump before any frame");
@@ -414,6 +416,16 @@ final class Parent implements Link.Receiver {
       }
       case Down.Part part -> assemble(part);
     }
+  }
+
+  private void take(@Nullable Catalog next) {
+    Decoder.require(link.peerMayBe(node), "its credentials are for another node");
+    if (next == null) {
+      throw new MalformedException("the same catalog as none");
+    }
+    held = null;
+    catalog = next;
+    missingFeatures = Features.missing(next.features());
   }
 
   private void receive(Down.Frame frame) {

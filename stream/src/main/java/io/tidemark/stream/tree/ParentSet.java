@@ -218,7 +218,10 @@ final class ParentSet {
 
   void dial(Node node) {
     var more = new ArrayList<>(connected);
-    more.add(new Parent(env, hello, node, receiver -> connect(node, receiver), owner, luck()));
+    boolean inCrowd = hello.node().role() == Role.SUBSCRIBER && node.role() == Role.ORIGIN;
+    Catalog held = inCrowd ? live.catalog() : null;
+    more.add(
+        new Parent(env, hello, held, node, receiver -> connect(node, receiver), owner, luck()));
     connected = List.copyOf(more);
   }
 

@@ -4,7 +4,7 @@ import io.tidemark.core.Node;
 import io.tidemark.stream.tree.Situation.Trials;
 import org.jspecify.annotations.Nullable;
 
-/** One step that the {@link Choice} of parents calls for. */
+/** One step that the {@link ParentChoice} of parents calls for. */
 sealed interface ParentStep {
   /** Makes a connected parent the primary. One that it {@code overtook} gets a penalty. */
   record Follow(Node node, String reason, boolean overtook) implements ParentStep {}

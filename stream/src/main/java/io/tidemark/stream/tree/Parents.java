@@ -18,7 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes what a node's parents send, keeps in touch with them, and does as the {@link Choice} says.
+ * Takes what a node's parents send, keeps in touch with them, and does as the {@link ParentChoice}
+ * says.
  */
 final class Parents implements Parent.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Parents.class);
@@ -38,7 +39,7 @@ final class Parents implements Parent.Owner {
   private final Duration patience;
   private final ParentSet roster;
   private final Hedge hedge;
-  private final Watch watch;
+  private final StandbyPolling watch;
   private final StandInIntake standIns;
   private final Runnable lookForSilence = this::lookForSilence;
 
@@ -75,7 +76,7 @@ final class Parents implements Parent.Owner {
     this.roster = new ParentSet(env, hello, live, this);
     this.hedge = new Hedge(env, live, roster::primary, this::askable, settings);
     this.standIns = new StandInIntake(env, live, intake, roster::primary);
-    this.watch = new Watch(live);
+    this.watch = new StandbyPolling(live);
     this.readNanos = env.clock().nanos();
     this.nextLeadNanos = readNanos;
   }
@@ -180,7 +181,7 @@ final class Parents implements Parent.Owner {
     Optional<ParentStep> next;
     do {
       next =
-          Choice.next(roster.situation(intake.headNanos(), readNanos, patience), habits)
+          ParentChoice.next(roster.situation(intake.headNanos(), readNanos, patience), habits)
               .filter(this::isPossible);
       next.ifPresent(this::act);
     } while (next.isPresent());

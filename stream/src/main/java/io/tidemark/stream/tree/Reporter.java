@@ -2,8 +2,8 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Clock;
 import io.tidemark.stream.Report;
 import java.time.Duration;

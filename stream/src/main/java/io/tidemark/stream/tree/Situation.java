@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that the {@link Choice} of parents looks at.
+ * All that the {@link ParentChoice} of parents looks at.
  *
  * @param connected the parents to which a connection is open or opening, the best ranked first
  * @param others the remaining candidates, in the same order

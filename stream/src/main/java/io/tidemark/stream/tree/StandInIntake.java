@@ -5,6 +5,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.OriginLoad;
 import io.tidemark.stream.history.PeerLog;
 import io.tidemark.stream.log.Live;
 import java.time.Duration;
@@ -23,13 +24,15 @@ import org.slf4j.LoggerFactory;
 final class StandInIntake {
   private static final Logger LOG = LoggerFactory.getLogger(StandInIntake.class);
 
-  /** Each round costs the origin about as much as two frames. */
-  private static final Duration ROUND = Duration.ofMillis(400);
+  /** An origin states the round by its interval: see {@link OriginLoad}. */
+  static final int INTERVALS_A_ROUND = 4;
+
+  private static final long PROMPT_NANOS = OriginLoad.SHORTEST_ROUND.toNanos();
 
   /** The stand-in has the origin's head with its next frame. */
   private static final Duration STAND_IN_LAG = Duration.ofMillis(Lane.LONGEST_MILLIS);
 
-  private static final long UNANSWERED_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long UNANSWERED_NANOS = Duration.ofMillis(600).toNanos();
 
   /** After so many in a row, it may be that no stand-in holds what this node lacks. */
   private static final int MAX_FAILURES = 3;
@@ -43,8 +46,15 @@ final class StandInIntake {
   /** Kept for as long as it is prompt, since another costs a handshake. */
   private @Nullable Node standIn;
 
-  private long askedNanos = Live.NEVER;
-  private long dueNanos = Live.NEVER;
+  /** Until then it awaits the answer to its last question. */
+  private long unansweredNanos = Live.NEVER;
+
+  /** Whether this round has had its question. */
+  private boolean asked;
+
+  /** Whether the answer has left it short of the head. */
+  private boolean behind;
+
   private long vouchedNanos;
   private boolean fetching;
   private int failures;
@@ -63,13 +73,29 @@ final class StandInIntake {
   /** Starts a round, if this node is waiting in line and one is due. */
   void review() {
     Parent origin = primary.get();
-    if (origin != null && origin.isFull() && !fetching && env.clock().nanos() >= dueNanos) {
-      askedNanos = env.clock().nanos();
-      dueNanos = askedNanos + UNANSWERED_NANOS;
+    long now = env.clock().nanos();
+    if (origin != null
+        && origin.isFull()
+        && !fetching
+        && now >= unansweredNanos
+        && (behind || !asked)) {
+      long roundNanos = Math.max(PROMPT_NANOS, INTERVALS_A_ROUND * origin.intervalNanos());
+      unansweredNanos = now + roundNanos + UNANSWERED_NANOS;
+      behind = false;
+      if (!asked) {
+        asked = true;
+        // On a beat, so that the questions of a host's tables share a packet.
+        env.loop().onBeat(Duration.ofNanos(roundNanos), this::beginRound);
+      }
       origin.send(
           new Up.Vouch(
               live.head(), live.head() == 0 || failures >= MAX_FAILURES, lacks >= MAX_FAILURES));
     }
+  }
+
+  private void beginRound() {
+    asked = false;
+    review();
   }
 
   /** Stand-ins may have what follows, though they lacked what was skipped. */
@@ -81,7 +107,7 @@ final class StandInIntake {
   /** The origin's head has come. With nothing to vouch for, that is its whole answer. */
   void onHead(Parent origin) {
     if (origin.head() <= live.head()) {
-      dueNanos = Math.min(dueNanos, askedNanos + ROUND.toNanos());
+      unansweredNanos = Live.NEVER;
     }
     review();
   }
@@ -141,8 +167,9 @@ final class StandInIntake {
     fetching = false;
     failures = delivered == null ? failures + 1 : 0;
     lacks = Math.min(lacks, failures);
-    standIn = now - vouchedNanos < ROUND.toNanos() ? delivered : null;
-    dueNanos = delivered != null && !toHead ? now : Math.max(now, askedNanos + ROUND.toNanos());
-    env.loop().schedule(Duration.ofNanos(dueNanos - now), this::review);
+    standIn = now - vouchedNanos < PROMPT_NANOS ? delivered : null;
+    unansweredNanos = Live.NEVER;
+    behind = delivered != null && !toHead;
+    review();
   }
 }

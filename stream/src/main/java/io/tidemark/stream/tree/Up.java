@@ -1,9 +1,11 @@
 package io.tidemark.stream.tree;
 
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Selection;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,27 @@ public sealed interface Up {
    *
    * @param intervalMillis a relay's own least time between frames: it has no use for more of them
    * @param selection what it is to be sent of each batch
+   * @param catalogHash that of the catalog that it holds, if it need not be sent that again
    */
-  record Hello(Node node, int intervalMillis, Selection selection) implements Up {}
+  record Hello(Node node, int intervalMillis, Selection selection, @Nullable ChunkId catalogHash)
+      implements Up {
+    public Hello(Node node, int intervalMillis, Selection selection) {
+      this(node, intervalMillis, selection, null);
+    }
+
+    static ChunkId hashOf(Catalog catalog) {
+      return ChunkId.of(catalog.toBytes());
+    }
+
+    Hello holding(@Nullable Catalog catalog) {
+      return new Hello(node, intervalMillis, selection, catalog == null ? null : hashOf(catalog));
+    }
+
+    private void write(FieldWriter out) {
+      selection.write(out.message(1, node, Node::write).uint(2, intervalMillis), 3);
+      out.value(4, catalogHash, ChunkId::encode);
+    }
+  }
 
   /** Asks for a {@link Down.Pong}, and polls a standby for its head. */
   record Ping(long childNanos) implements Up {}
@@ -59,12 +80,7 @@ public sealed interface Up {
 
   private void write(FieldWriter out) {
     switch (this) {
-      case Hello m ->
-          out.message(
-              1,
-              to ->
-                  m.selection.write(
-                      to.message(1, m.node, Node::write).uint(2, m.intervalMillis), 3));
+      case Hello m -> out.message(1, m::write);
       case Ping m -> out.message(2, to -> to.fixed(1, m.childNanos));
       case Follow m -> out.message(3, to -> to.uint(1, m.after).bool(2, m.primary));
       case Standby _ -> out.message(4, _ -> {});
@@ -87,7 +103,8 @@ public sealed interface Up {
           new Hello(
               in.message(1, Node::read),
               in.upTo(2, LONGEST_INTERVAL_MILLIS),
-              Selection.read(in, 3));
+              Selection.read(in, 3),
+              in.has(4) ? in.value(4, ChunkId::decode) : null);
       case 2 -> new Ping(in.fixed(1));
       case 3 -> new Follow(in.uint(1), in.bool(2));
       case 4 -> new Standby();

@@ -39,7 +39,7 @@ class HeapShareTest {
 
   @Test
   void aStretchPastTheShareStaysOnlyWhileItIsRead() {
-    var cache = new StretchCache(env.loop(), () -> 1000, () -> 1000);
+    var cache = new LogRangeCache(env.loop(), () -> 1000, () -> 1000);
     cache.put(List.of(large));
     for (int i = 0; i < 10; i++) {
       sim.runFor(ofMillis(300));

@@ -3,11 +3,11 @@ package io.tidemark.stream.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Slice;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.Fuzz;
 import io.tidemark.stream.log.Fragment;
 import java.util.List;
@@ -24,7 +24,7 @@ class QuestionsTest {
     Fuzz.decoder(
         random,
         Stream.<HistoryRequest.Question>of(
-                new HistoryRequest.Log(1, 9, true, 7, true),
+                new HistoryRequest.Log(1, 9, true, 7, true, true),
                 new HistoryRequest.Stop(),
                 new HistoryRequest.Digests(1))
             .map(question ->
@@ -63,6 +63,21 @@ class QuestionsTest {
     assertThat(
             new HistoryResponse(1, new HistoryResponse.Sealed(new ChunkId(1, 2, 3, 4)))
                 .fits(question))
+        .isFalse();
+  }
+
+  @Test
+  void oneThatAdjoinsAnotherMayStartLaterButNotPastItsRange() {
+    List<Batch> batches = Fuzz.batches(Fuzz.random(), 3);
+    var question =
+        new HistoryRequest.Log(
+            batches.get(0).after(), batches.get(1).through(), false, 0, false, true);
+
+    assertThat(
+            new HistoryResponse(1, new HistoryResponse.Log(batches.subList(1, 2))).fits(question))
+        .isTrue();
+    assertThat(
+            new HistoryResponse(1, new HistoryResponse.Log(batches.subList(2, 3))).fits(question))
         .isFalse();
   }
 }

@@ -1,15 +1,17 @@
 package io.tidemark.stream.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Selection;
+import io.tidemark.core.Slice;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Seed;
 import io.tidemark.simkit.Simulation;
@@ -17,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +30,7 @@ class CodebookTest {
   private final Window window = new Window(env.clock(), () -> 8 << 20);
   private final Codebooks books = new Codebooks(env, window);
   private String name = "segment-of-interest-";
+  private Supplier<Object> keys = () -> sim.random().nextInt(100_000);
 
   @Test
   void aRunComesBackWholeAndOpensWithoutTheCodebook() {
@@ -110,12 +115,35 @@ class CodebookTest {
   }
 
   @Test
+  void aSliceHasTheWholeTablesCodebookUntilItCanBeGivenABetterOneOfItsOwn() {
+    keys = () -> UUID.nameUUIDFromBytes(("" + sim.random().nextInt(1_000)).getBytes(UTF_8));
+    Selection slice = Selection.of(new Slice(1, 16));
+    Codebook shared = learnt(Codebook.NONE, slice);
+    assertThat(books.next(shared, Selection.WHOLE, 20)).isSameAs(shared);
+
+    save(8_000, 8);
+    Codebook own = shared;
+    for (int second = 0; second < 3; second++) {
+      sim.runFor(Duration.ofSeconds(1));
+      own = books.next(own, slice, 20);
+    }
+    List<Batch> run = save(8, 100).stream().map(batch -> Excerpts.cut(batch, slice)).toList();
+    byte[] wire = write(own, run);
+    assertThat(wire.length).isLessThan(write(shared, run).length * 9 / 10);
+    assertThat(sent(own).read(new Decoder(wire), slice, 0).stream().map(Batch::raw))
+        .containsExactlyElementsOf(run.stream().map(Batch::raw).toList());
+
+    save(8_000, 8);
+    assertThat(learnt(own, slice)).as("it follows the traffic too").isNotIn(own, shared);
+  }
+
+  @Test
   void aCrowdOfChildrenIsGivenANewCodebookAFewAtATime() {
     Codebook book = learnt(Codebook.NONE);
     sim.runFor(Duration.ofSeconds(1));
     assertThat(
             IntStream.range(0, 2000)
-                .filter(_ -> books.next(Codebook.NONE, 20).equals(book))
+                .filter(_ -> books.next(Codebook.NONE, Selection.WHOLE, 20).equals(book))
                 .count())
         .isBetween(1L, 20L);
   }
@@ -126,16 +154,20 @@ class CodebookTest {
     sim.runFor(Duration.ofSeconds(1));
     assertThat(
             IntStream.range(0, 2000)
-                .filter(_ -> books.next(Codebook.NONE, 100).equals(book))
+                .filter(_ -> books.next(Codebook.NONE, Selection.WHOLE, 100).equals(book))
                 .count())
         .isBetween(50L, 100L);
   }
 
   /** Saves enough to learn from, and waits for the codebook after this one. */
   private Codebook learnt(Codebook held) {
+    return learnt(held, Selection.WHOLE);
+  }
+
+  private Codebook learnt(Codebook held, Selection selection) {
     save(800, 8);
     for (int second = 0; second < 100; second++) {
-      Codebook next = books.next(held, 20);
+      Codebook next = books.next(held, selection, 20);
       if (!next.equals(held)) {
         return next;
       }
@@ -151,7 +183,7 @@ class CodebookTest {
       while (changes.size() < changesEach) {
         changes.add(
             Change.setTags(
-                "user-" + sim.random().nextInt(100_000),
+                "user-" + keys.get(),
                 Map.of(name + sim.random().nextInt(50), "expires-at-" + sim.random().nextInt(99))));
       }
       long millis = 1_800_000_000_000L + sim.random().nextInt(10_000);

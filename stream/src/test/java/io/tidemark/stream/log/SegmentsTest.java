@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Disk;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.stream.Fuzz;

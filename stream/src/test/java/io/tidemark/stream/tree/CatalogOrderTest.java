@@ -3,10 +3,10 @@ package io.tidemark.stream.tree;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
-import io.tidemark.core.Invitation;
+import io.tidemark.core.fleet.Invitation;
+import io.tidemark.core.version.ChunkId;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

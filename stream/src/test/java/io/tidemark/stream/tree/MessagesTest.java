@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Digest;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Health;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
-import io.tidemark.core.NodeInfo;
 import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Slice;
-import io.tidemark.core.StateDigest;
 import io.tidemark.core.Tick;
-import io.tidemark.core.Validity;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.digest.StateDigest;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.core.fleet.Validity;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.Fuzz;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.log.Codebook;
@@ -40,6 +40,7 @@ class MessagesTest {
         random,
         Stream.of(
                 new Up.Hello(NODE, 20, Selection.of(new Slice(1, 3))),
+                new Up.Hello(NODE, 20, Selection.WHOLE, new ChunkId(1, 2, 3, 4)),
                 new Up.Pace(5),
                 new Up.Ping(1),
                 new Up.Follow(2, true),
@@ -71,6 +72,7 @@ class MessagesTest {
                 new Down.Fragmented(Fragment.of(Fuzz.batches(random, 1).getFirst(), 1, 5)),
                 new Down.NewCodebook(Codebook.NONE),
                 new Down.Part(true, new byte[9]),
+                new Down.SameCatalog(),
                 new Down.NewCatalog(
                     new Catalog(new UUID(1, 2), 3, List.of(NODE), List.of(), 0, null, 0, 0)),
                 frame(Fuzz.batches(random, 4)))

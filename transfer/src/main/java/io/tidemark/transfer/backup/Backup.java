@@ -1,8 +1,8 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.Cursors;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.TableName;
+import io.tidemark.core.source.Cursors;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.TableSpec;
 import java.time.Duration;

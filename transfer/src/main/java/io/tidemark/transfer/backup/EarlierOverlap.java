@@ -3,7 +3,7 @@ package io.tidemark.transfer.backup;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
-import io.tidemark.core.Erasing;
+import io.tidemark.core.source.Erasing;
 import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +58,7 @@ final class EarlierOverlap {
         last > noted.since()
             && last <= list.position()
             && noted.events().stream().noneMatch(event -> event.batchEnd() == last);
-    if (last < 0 || lacksLast || Overlap.erasesBetween(list, newest, backup.position())) {
+    if (last < 0 || lacksLast || ErasureOverlap.erasesBetween(list, newest, backup.position())) {
       return 0;
     }
     return Math.min(

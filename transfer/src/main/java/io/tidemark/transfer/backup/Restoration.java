@@ -5,8 +5,8 @@ import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.erasure.Screen;
 import io.tidemark.api.erasure.Withheld;
-import io.tidemark.core.Cursors;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.publish.erasure.HashedMentions;
 import io.tidemark.transfer.Failure;
 import java.util.List;
@@ -99,7 +99,7 @@ public record Restoration(
     if (!given.logId().equals(backup.logId())) {
       return ofAnotherLog(id, checked, given, isKin, forget);
     }
-    Overlap overlap = Overlap.of(given, backup, own);
+    ErasureOverlap overlap = ErasureOverlap.of(given, backup, own);
     ErasureList list = carried(withBacklogsOf(own, given), overlap, backup);
     if (!overlap.forked() && own != null && given.position() < own.position()) {
       throw older(given.position());
@@ -166,7 +166,8 @@ public record Restoration(
     ErasureList.Followed followed = given.followed();
     long copied =
         followed != null && followed.logId().equals(backup.logId()) ? followed.through() : -1;
-    Overlap overlap = copied < 0 ? Overlap.NONE : Overlap.ofStandby(given, copied, backup);
+    ErasureOverlap overlap =
+        copied < 0 ? ErasureOverlap.NONE : ErasureOverlap.ofStandby(given, copied, backup);
     ErasureList list = carried(given, overlap, backup);
     if (own != null && own.sharesSecret(given)) {
       return with(id, checked, joined(carried(own, backup), list), true);
@@ -232,7 +233,9 @@ public record Restoration(
     var empty = new Backup(Backup.FORMAT, log, 0, 0, 0, "", "", none, null, null, null, null, null);
     ErasureList all =
         carried(
-            list, log.equals(list.logId()) ? Overlap.of(list, empty, null) : Overlap.NONE, empty);
+            list,
+            log.equals(list.logId()) ? ErasureOverlap.of(list, empty, null) : ErasureOverlap.NONE,
+            empty);
     List<ErasureList.Entry> entries =
         all.entries()
             .map(key -> new ErasureList.Entry(key.hash(), key.lifted() ? 0 : SINCE, key.lifted()))
@@ -241,11 +244,11 @@ public record Restoration(
   }
 
   private static ErasureList carried(ErasureList own, Backup backup) {
-    return carried(own, Overlap.of(own, backup, own), backup);
+    return carried(own, ErasureOverlap.of(own, backup, own), backup);
   }
 
   /** The list as a seed's. */
-  private static ErasureList carried(ErasureList list, Overlap overlap, Backup backup) {
+  private static ErasureList carried(ErasureList list, ErasureOverlap overlap, Backup backup) {
     return list.carriedTo(backup.logId(), erased -> overlap.holds().test(erased) ? 0 : SINCE)
         .with(ErasureHistory.from(0, Screening.of(list, overlap, backup)));
   }

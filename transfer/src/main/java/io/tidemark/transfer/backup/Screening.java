@@ -3,12 +3,12 @@ package io.tidemark.transfer.backup;
 import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.ErasureWatch;
 import io.tidemark.api.erasure.KeyHash;
 import io.tidemark.api.erasure.Screen;
-import io.tidemark.api.erasure.Watch;
 import io.tidemark.api.erasure.Withheld;
 import io.tidemark.api.write.Copy;
-import io.tidemark.core.Cursors;
+import io.tidemark.core.source.Cursors;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,16 +24,16 @@ final class Screening {
   private Screening() {}
 
   /** What a restore with this list must keep from them. */
-  static Withheld of(ErasureList list, Overlap overlap, Backup backup) {
+  static Withheld of(ErasureList list, ErasureOverlap overlap, Backup backup) {
     ErasureHistory erasureHistory = list.erasureHistory();
-    var watched = new IdentityHashMap<Watch, Map<KeyHash, Map<String, Long>>>();
+    var watched = new IdentityHashMap<ErasureWatch, Map<KeyHash, Map<String, Long>>>();
     var undated = new HashMap<KeyHash, Map<String, Long>>();
     var since = new HashSet<KeyHash>();
     list.entries()
         .filter(key -> !overlap.holds().test(key.position()))
         .forEach(key -> {
           since.add(key.hash());
-          Watch watch = erasureHistory.watchOn(key);
+          ErasureWatch watch = erasureHistory.watchOn(key);
           if (watch != null) {
             watched
                 .computeIfAbsent(watch, _ -> new HashMap<>())
@@ -47,7 +47,7 @@ final class Screening {
     var screens = new ArrayList<>(erasureHistory.withheld().screens());
     screens.addAll(BacklogScreens.of(list).screens());
     var through = new HashMap<String, Long>();
-    for (Watch watch : erasureHistory.watches()) {
+    for (ErasureWatch watch : erasureHistory.watches()) {
       through.putAll(watch.seen().through());
       if (watched.containsKey(watch)) {
         screens.add(new Screen(through, watched.get(watch)));

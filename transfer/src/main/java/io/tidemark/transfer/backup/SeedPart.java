@@ -1,9 +1,9 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Unusable;
 import io.tidemark.formats.Json;
 
 /**

@@ -13,9 +13,9 @@ import io.tidemark.client.UnavailableException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Failures;
 import io.tidemark.core.HeapShare;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.table.RowSink;
 import io.tidemark.formats.table.TableReader;
@@ -70,7 +70,7 @@ public final class Attempt {
 
   private final Origins origins;
   private final PublishRequest request;
-  private final Part part;
+  private final UploadPart part;
   private final UUID series;
   private final @Nullable String writer;
   private final TableReader table;
@@ -91,7 +91,7 @@ public final class Attempt {
   public Attempt(
       Origins origins,
       PublishRequest request,
-      Part part,
+      UploadPart part,
       UUID series,
       @Nullable String writer,
       TableReader table,
@@ -159,7 +159,7 @@ public final class Attempt {
       }
       int firstFile = event.path("first_file").asInt(0);
       try (var receivers = new Receivers(origins, reply.server(), event, part);
-          var confirmation = new Confirmation(origins, reply.server(), path)) {
+          var confirmation = new CommitConsent(origins, reply.server(), path)) {
         var names = new UploadNames(event.path("names").asInt(0), receivers::sendNames);
         boolean printsFirst = event.path("prints_first").asBoolean(false);
         CompletableFuture<?> learned =
@@ -231,7 +231,7 @@ public final class Attempt {
       BufferedReader events,
       CompletableFuture<Void> upload,
       Watcher watcher,
-      Confirmation confirmation)
+      CommitConsent confirmation)
       throws IOException {
     JsonNode event = next(events);
     for (; event.has("step"); event = next(events)) {

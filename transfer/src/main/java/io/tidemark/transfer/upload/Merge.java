@@ -1,12 +1,14 @@
 package io.tidemark.transfer.upload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
-import io.tidemark.core.Decoder;
 import io.tidemark.core.Failures;
 import io.tidemark.core.HeapShare;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.formats.Lines;
 import io.tidemark.formats.RowJson;
 import io.tidemark.formats.table.RowSink;
@@ -48,6 +50,7 @@ public final class Merge implements Closeable {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   private final List<TableFile> files;
+  private final List<byte[]> replaced;
   private final Path folder;
   private final Path result;
   private final List<MergeBucket> buckets = new ArrayList<>();
@@ -58,8 +61,12 @@ public final class Merge implements Closeable {
   /** The merged rows, as one file of JSON Lines. */
   public record Rows(TableFile file, long count) {}
 
-  public Merge(List<TableFile> files) throws IOException {
+  /**
+   * @param replaced prefixes under which a row keeps only the tags that its line gives
+   */
+  public Merge(List<TableFile> files, List<String> replaced) throws IOException {
     this.files = files;
+    this.replaced = replaced.stream().map(prefix -> prefix.getBytes(UTF_8)).toList();
     rowsByFile = new AtomicLongArray(files.size());
     folder = Files.createTempDirectory("tidemark-merge-");
     result = folder.resolve("merged.jsonl");
@@ -159,7 +166,7 @@ public final class Merge implements Closeable {
 
   private long join(MergeBucket bucket, OutputStream out) {
     try (bucket) {
-      return new MergeJoin(files, block -> append(block, out)).run(bucket);
+      return new MergeJoin(files, replaced, block -> append(block, out)).run(bucket);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,10 +1,10 @@
 package io.tidemark.transfer.upload;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Limits;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.formats.RowBuilder;
@@ -16,6 +16,7 @@ import io.tidemark.transfer.upload.MergeBucket.Kind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ final class MergeJoin {
   private static final int BLOCK_BYTES = 256 << 10;
 
   private final List<TableFile> files;
+  private final List<byte[]> replaced;
   private final Consumer<ByteArrayOutputStream> output;
   private final Map<ByteBuffer, Entry> waiting = new HashMap<>();
   private final RowBuilder parsed = new RowBuilder(Limits.OVERFULL_ROW_BYTES);
@@ -39,7 +41,8 @@ final class MergeJoin {
   private long lines;
 
   /** {@code output} takes whole lines. */
-  MergeJoin(List<TableFile> files, Consumer<ByteArrayOutputStream> output) {
+  MergeJoin(List<TableFile> files, List<byte[]> replaced, Consumer<ByteArrayOutputStream> output) {
+    this.replaced = replaced;
     this.files = files;
     this.output = output;
   }
@@ -119,7 +122,8 @@ final class MergeJoin {
         }
       }
       for (TagCursor tag = old.cursor(); tag.next(); ) {
-        if (!named.contains(ByteBuffer.wrap(tag.array(), tag.nameOffset(), tag.nameLength()))) {
+        if (!named.contains(ByteBuffer.wrap(tag.array(), tag.nameOffset(), tag.nameLength()))
+            && !isReplaced(tag)) {
           merged.put(tag);
         }
       }
@@ -131,5 +135,15 @@ final class MergeJoin {
       throw new Failure(place(entry) + ": with the tags that it has, " + e.getMessage(), e);
     }
     return sets;
+  }
+
+  private boolean isReplaced(TagCursor tag) {
+    for (byte[] prefix : replaced) {
+      int end = tag.nameOffset() + Math.min(tag.nameLength(), prefix.length);
+      if (Arrays.equals(tag.array(), tag.nameOffset(), end, prefix, 0, prefix.length)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -61,11 +61,11 @@ final class Receivers implements AutoCloseable {
 
   private final Origins client;
   private final boolean ownsClient;
-  private final Part part;
+  private final UploadPart part;
   private final List<Receiver> all = new ArrayList<>();
 
   /** As the event that opens an upload says. */
-  Receivers(Origins origins, URI origin, JsonNode opening, Part part) {
+  Receivers(Origins origins, URI origin, JsonNode opening, UploadPart part) {
     this.part = part;
     List<JsonNode> servers = opening.path("servers").valueStream().toList();
     ownsClient = !servers.isEmpty();

@@ -62,12 +62,12 @@ public final class Upload {
   /** Returns the last event, which has a "result" or an "earlier" version. */
   public JsonNode publish(PublishRequest request, List<TableFile> files, TableOptions options)
       throws IOException {
-    return publish(request, Part.WHOLE, files, options);
+    return publish(request, UploadPart.WHOLE, files, options);
   }
 
   /** The same for one part's files. */
   public JsonNode publish(
-      PublishRequest request, Part part, List<TableFile> files, TableOptions options)
+      PublishRequest request, UploadPart part, List<TableFile> files, TableOptions options)
       throws IOException {
     List<Path> parts =
         request.checksParts() ? files.stream().map(TableFile::path).toList() : List.of();

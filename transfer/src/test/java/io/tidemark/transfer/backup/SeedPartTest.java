@@ -2,10 +2,10 @@ package io.tidemark.transfer.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.core.Cursors;
-import io.tidemark.core.FieldWriter;
 import io.tidemark.core.Limits;
-import io.tidemark.core.Unusable;
+import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Unusable;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

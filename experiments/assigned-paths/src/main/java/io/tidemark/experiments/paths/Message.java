@@ -1,9 +1,9 @@
 package io.tidemark.experiments.paths;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.version.ChunkId;
 import java.util.List;
 
 /** What parents and children say. */

@@ -1,13 +1,13 @@
 package io.tidemark.experiments.paths;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.MalformedException;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.rig.swarm.Mover;
 import io.tidemark.rig.swarm.SwarmNode;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.tidemark.experiments.paths;
 
-import io.tidemark.core.ChunkId;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
+import io.tidemark.core.version.ChunkId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package io.tidemark.experiments.paths;
 
-import io.tidemark.core.ChunkId;
-import io.tidemark.core.Manifest;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
+import io.tidemark.core.version.ChunkId;
+import io.tidemark.core.version.Manifest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.tidemark.experiments.widths;
 
-import static io.tidemark.core.RowLayout.mask;
-import static io.tidemark.core.RowLayout.ofColumn;
-import static io.tidemark.core.RowLayout.word;
+import static io.tidemark.core.row.RowLayout.mask;
+import static io.tidemark.core.row.RowLayout.ofColumn;
+import static io.tidemark.core.row.RowLayout.word;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowPacker;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowPacker;
 import org.jspecify.annotations.Nullable;
 
 /** The product's rows, read from the heap as the others are, so that only the layouts differ. */

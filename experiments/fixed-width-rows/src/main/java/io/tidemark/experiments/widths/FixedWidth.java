@@ -1,12 +1,12 @@
 package io.tidemark.experiments.widths;
 
-import static io.tidemark.core.RowLayout.mask;
-import static io.tidemark.core.RowLayout.word;
+import static io.tidemark.core.row.RowLayout.mask;
+import static io.tidemark.core.row.RowLayout.word;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowPacker;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowPacker;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 

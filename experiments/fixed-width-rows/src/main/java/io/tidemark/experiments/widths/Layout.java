@@ -1,7 +1,7 @@
 package io.tidemark.experiments.widths;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowPacker;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowPacker;
 
 /** One way to lay out a row's tags. Every name has an id here. */
 interface Layout {

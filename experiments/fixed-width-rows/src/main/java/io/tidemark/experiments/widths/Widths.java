@@ -2,10 +2,10 @@ package io.tidemark.experiments.widths;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.tidemark.core.Encoder;
-import io.tidemark.core.RowLayout;
-import io.tidemark.core.RowPacker;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.RowLayout;
+import io.tidemark.core.row.RowPacker;
 import io.tidemark.rig.workload.Shape;
 import io.tidemark.rig.workload.Workload;
 import java.util.Arrays;

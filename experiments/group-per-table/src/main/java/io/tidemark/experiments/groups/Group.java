@@ -4,10 +4,10 @@ import io.tidemark.consensus.Machine;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Members;
+import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.consensus.raft.Settings;
-import io.tidemark.consensus.raft.Status;
-import io.tidemark.core.Rope;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.Rope;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
@@ -114,7 +114,7 @@ final class Group {
     }
 
     @Override
-    public void onStatus(Status status) {
+    public void onStatus(RaftStatus status) {
       if (!status.leading()) {
         waiting.values().forEach(done -> done.complete(false));
         waiting.clear();

@@ -1,11 +1,11 @@
 package io.tidemark.experiments.mapped;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowEditor;
 import io.tidemark.core.Shards;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.RowEditor;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.tidemark.experiments.mapped;
 
-import io.tidemark.core.RowEditor;
+import io.tidemark.core.row.RowEditor;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;

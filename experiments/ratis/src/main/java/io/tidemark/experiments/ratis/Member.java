@@ -2,8 +2,8 @@ package io.tidemark.experiments.ratis;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Env;
 import io.tidemark.experiments.ratis.peers.Canvass;
 import io.tidemark.experiments.ratis.peers.Joining;

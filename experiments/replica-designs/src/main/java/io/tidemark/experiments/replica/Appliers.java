@@ -2,8 +2,8 @@ package io.tidemark.experiments.replica;
 
 import io.tidemark.core.Batch;
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.Shards;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.store.Table;
 import java.util.HashSet;
 import java.util.List;

@@ -3,11 +3,11 @@ package io.tidemark.experiments.replica;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.net.SystemClock;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Churn;

@@ -1,9 +1,9 @@
 package io.tidemark.experiments.replica;
 
 import io.tidemark.core.Batch;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;

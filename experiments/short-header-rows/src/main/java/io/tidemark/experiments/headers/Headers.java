@@ -1,11 +1,11 @@
 package io.tidemark.experiments.headers;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

@@ -1,13 +1,13 @@
 package io.tidemark.experiments.headers;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.RowEditor;
-import io.tidemark.core.RowLayout;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.digest.Digest;
+import io.tidemark.core.row.RowEditor;
+import io.tidemark.core.row.RowLayout;
 import java.util.Arrays;
 import java.util.List;
 

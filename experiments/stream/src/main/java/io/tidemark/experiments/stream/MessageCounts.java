@@ -1,6 +1,6 @@
 package io.tidemark.experiments.stream;
 
-import io.tidemark.core.FieldReader;
+import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Network;

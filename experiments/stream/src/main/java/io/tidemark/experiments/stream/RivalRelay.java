@@ -2,9 +2,9 @@ package io.tidemark.experiments.stream;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Batch;
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
 import io.tidemark.core.Node;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;

@@ -1,8 +1,8 @@
 package io.tidemark.experiments.delta;
 
 import io.tidemark.core.Change;
-import io.tidemark.core.Digest;
 import io.tidemark.core.RowChunk;
+import io.tidemark.core.digest.Digest;
 import io.tidemark.net.SystemClock;
 import io.tidemark.rig.workload.Changes;
 import io.tidemark.rig.workload.Churn;

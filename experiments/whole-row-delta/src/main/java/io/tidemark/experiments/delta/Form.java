@@ -1,8 +1,8 @@
 package io.tidemark.experiments.delta;
 
-import io.tidemark.core.Encoder;
 import io.tidemark.core.RowChunk;
-import io.tidemark.publish.build.RowDelta;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.publish.rows.RowDelta;
 
 /** How a delta says that a row differs. */
 enum Form {

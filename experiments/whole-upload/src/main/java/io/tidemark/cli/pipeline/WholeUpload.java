@@ -6,12 +6,11 @@ import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.formats.table.TableReader;
 import io.tidemark.transfer.upload.Attempt;
-import io.tidemark.transfer.upload.Part;
+import io.tidemark.transfer.upload.UploadPart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import tools.jackson.databind.JsonNode;
@@ -29,22 +28,16 @@ public final class WholeUpload {
   public static void main(String[] args) throws IOException {
     List<TableFile> files = TableFile.find(List.of(Path.of(args[2])), null);
     var request =
-        new PublishRequest(
-            "",
-            Long.parseLong(args[1]),
-            null,
-            null,
-            files.stream().map(TableFile::placePrefix).toList(),
-            null,
-            Set.of(),
-            true,
-            false,
-            false);
+        PublishRequest.builder(
+                Long.parseLong(args[1]), files.stream().map(TableFile::placePrefix).toList())
+            .dryRun(true)
+            .build();
     try (var origins = new Origins(List.of(args[0]), null)) {
       for (int i = 0; i < 2 * ROUNDS; i++) {
         var table = new TableReader(files, TableOptions.DEFAULTS);
         time(
-            new Attempt(origins, request, Part.WHOLE, UUID.randomUUID(), null, table, _ -> {}),
+            new Attempt(
+                origins, request, UploadPart.WHOLE, UUID.randomUUID(), null, table, _ -> {}),
             i % 2 == 1);
       }
     }

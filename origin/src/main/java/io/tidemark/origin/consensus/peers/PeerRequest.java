@@ -2,8 +2,8 @@ package io.tidemark.origin.consensus.peers;
 
 import io.tidemark.consensus.raft.EntryId;
 import io.tidemark.consensus.raft.Members;
-import io.tidemark.core.FieldReader;
-import io.tidemark.core.FieldWriter;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.origin.ledger.Proposal;
 import org.jspecify.annotations.Nullable;
 

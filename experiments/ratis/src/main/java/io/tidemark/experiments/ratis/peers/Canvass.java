@@ -1,6 +1,6 @@
 package io.tidemark.experiments.ratis.peers;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.io.Env;
 import java.util.ArrayList;
 import java.util.List;

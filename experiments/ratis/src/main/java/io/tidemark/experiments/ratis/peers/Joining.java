@@ -1,6 +1,6 @@
 package io.tidemark.experiments.ratis.peers;
 
-import io.tidemark.core.Decoder;
+import io.tidemark.core.codec.Decoder;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;

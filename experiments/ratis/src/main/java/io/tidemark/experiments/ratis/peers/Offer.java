@@ -1,7 +1,7 @@
 package io.tidemark.experiments.ratis.peers;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.experiments.ratis.raft.Standing;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

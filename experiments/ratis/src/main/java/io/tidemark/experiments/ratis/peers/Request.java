@@ -1,8 +1,8 @@
 package io.tidemark.experiments.ratis.peers;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import io.tidemark.experiments.ratis.raft.EntryId;
 import io.tidemark.experiments.ratis.raft.Outline;
 

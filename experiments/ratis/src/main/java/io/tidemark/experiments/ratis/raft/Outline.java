@@ -1,7 +1,7 @@
 package io.tidemark.experiments.ratis.raft;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.server.RaftServer;

@@ -1,7 +1,7 @@
 package io.tidemark.experiments.ratis.raft;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 
 /** How far a member has come: its current term and the last entry of its log. */
 public record Standing(long term, EntryId last) {

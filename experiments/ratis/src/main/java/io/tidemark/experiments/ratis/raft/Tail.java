@@ -1,8 +1,8 @@
 package io.tidemark.experiments.ratis.raft;
 
-import io.tidemark.core.Decoder;
-import io.tidemark.core.Encoder;
-import io.tidemark.core.MalformedException;
+import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.codec.MalformedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

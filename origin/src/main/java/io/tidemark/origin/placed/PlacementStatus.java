@@ -1,0 +1,79 @@
+package io.tidemark.origin.placed;
+
+import io.tidemark.core.Groups;
+import io.tidemark.core.Node;
+import io.tidemark.origin.control.Control;
+import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.parts.PartStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * How a placed table's servers stand, as one origin hears them.
+ *
+ * @param placed whether its parts have been given out
+ * @param copying whether the origins have yet to hand its rows over
+ * @param unanswered the groups that no server has level with the log
+ * @param unagreed those that fewer than a majority have so
+ * @param lost whether part of a committed snapshot is on no server that answers
+ */
+public record PlacementStatus(
+    boolean placed,
+    boolean copying,
+    List<Server> servers,
+    Groups unanswered,
+    Groups unagreed,
+    boolean lost) {
+  /**
+   * One that holds a part, or answers.
+   *
+   * @param full whether it has no room for another part
+   * @param problem empty if it has none
+   */
+  public record Server(
+      Node node,
+      Groups groups,
+      Groups joining,
+      boolean heard,
+      boolean full,
+      boolean removed,
+      String problem) {}
+
+  static PlacementStatus of(Servers links, Control control, StoredParts stored) {
+    Placement placement = control.roster().placement();
+    var nodes = new TreeMap<>(placement.nodes());
+    links.all().forEach(server -> nodes.put(server.node.name(), server.node));
+    var servers = new ArrayList<Server>();
+    nodes.forEach((name, node) -> {
+      Optional<ServerLink> link = links.heard(name);
+      servers.add(
+          new Server(
+              node,
+              groupsOf(placement, part -> part.servers().contains(name)),
+              groupsOf(placement, part -> part.move() != null && part.move().to().equals(name)),
+              link.isPresent(),
+              link.filter(ServerLink::isFull).isPresent(),
+              placement.removed().contains(name),
+              link.map(ServerLink::problem)
+                  .orElseGet(() ->
+                      "it has been silent for %d s".formatted(links.silence(name).toSeconds()))));
+    });
+    return new PlacementStatus(
+        !placement.parts().isEmpty(),
+        placement.phase() == Placement.Phase.COPYING,
+        servers,
+        groupsOf(placement, part -> links.standings(part).noneMatch(PartStatus::level)),
+        groupsOf(placement, part -> !links.isMajority(part, PartStatus::level)),
+        control.committedManifests().stream().anyMatch(stored::isLost));
+  }
+
+  private static Groups groupsOf(Placement placement, Predicate<Placement.Part> test) {
+    return placement.parts().stream()
+        .filter(test)
+        .map(Placement.Part::groups)
+        .reduce(Groups.NONE, Groups::or);
+  }
+}

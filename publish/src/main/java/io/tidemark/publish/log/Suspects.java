@@ -1,0 +1,104 @@
+package io.tidemark.publish.log;
+
+import io.tidemark.api.publish.Reverted;
+import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
+import io.tidemark.core.Change;
+import io.tidemark.core.WriteHead;
+import io.tidemark.publish.build.RowSite;
+import io.tidemark.publish.rows.KeyFilter;
+import io.tidemark.publish.work.Job;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The changes of some writers in a stretch of the log. Once found, it is safe on any thread. */
+public final class Suspects {
+  private static final int PAGE_BITS = 20;
+
+  /** The position and the key's hash of each change, in turn. */
+  private record Found(long[] changes, Set<String> sources) {}
+
+  private final Map<Long, BitSet> positions = new HashMap<>();
+  private final @Nullable KeyFilter keys;
+  public final Set<String> sources = new TreeSet<>();
+  public long count;
+
+  /** The position before the first. */
+  public long after = Long.MAX_VALUE;
+
+  /** That of the last. */
+  public long through;
+
+  /** No erasure is among them, as none is ever taken back. {@code keys} takes theirs. */
+  public Suspects(Reverted wanted, @Nullable KeyFilter keys, RowSite site, Job job) {
+    this.keys = keys;
+    site.workers()
+        .eachStretch(
+            job,
+            site.log(),
+            wanted.after(),
+            wanted.through(),
+            batches -> find(batches, wanted::covers, wanted.after(), wanted.through()),
+            this::add);
+  }
+
+  private static Found find(
+      List<Batch> batches, Predicate<WriteHead> wanted, long from, long through) {
+    LongStream.Builder changes = LongStream.builder();
+    var sources = new HashSet<String>();
+    for (Batch whole : batches) {
+      var batch = BatchIndex.of(whole);
+      for (int i = 0; i < batch.size(); i++) {
+        long position = batch.position(i);
+        if (position > from
+            && position <= through
+            && !batch.op(i).isListed()
+            && batch.op(i) != Change.Op.SWEEP
+            && wanted.test(batch.write(i))) {
+          changes.add(position).add(batch.keyHash(i));
+          sources.add(batch.write(i).source());
+        }
+      }
+    }
+    return new Found(changes.build().toArray(), sources);
+  }
+
+  private void add(Found found) {
+    for (int i = 0; i < found.changes.length; i += 2) {
+      long position = found.changes[i];
+      positions.computeIfAbsent(position >> PAGE_BITS, _ -> new BitSet()).set(inPage(position));
+      if (keys != null) {
+        keys.add(found.changes[i + 1]);
+      }
+      through = position;
+      after = Math.min(after, position - 1);
+      count++;
+    }
+    found.sources.stream().filter(source -> !source.isEmpty()).forEach(sources::add);
+  }
+
+  private static int inPage(long position) {
+    return (int) position & ((1 << PAGE_BITS) - 1);
+  }
+
+  public boolean allMatch(LongPredicate test) {
+    return positions.entrySet().stream()
+        .allMatch(page ->
+            page.getValue().stream()
+                .allMatch(bit -> test.test((page.getKey() << PAGE_BITS) + bit)));
+  }
+
+  public boolean has(long position) {
+    BitSet page = positions.get(position >> PAGE_BITS);
+    return page != null && page.get(inPage(position));
+  }
+}

@@ -1,0 +1,169 @@
+package io.tidemark.publish.merge;
+
+import io.tidemark.core.RowChunk;
+import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
+import io.tidemark.core.codec.Encoder;
+import io.tidemark.publish.build.ChunkOutput;
+import io.tidemark.publish.build.ErasedRows;
+import io.tidemark.publish.build.RowSite;
+import io.tidemark.publish.merge.LaterBuilds.Value;
+import io.tidemark.publish.roll.RollForward;
+import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.Keys;
+import io.tidemark.publish.rows.Rows;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what a build of changed rows does to its base, for {@link LaterBuilds}. The record has a
+ * delta's form: a tombstone for each row that is deleted, and for each other row that changes, the
+ * names of the tags that are set or removed. Each has a value that says which, and one that is set
+ * has its deadline. Release 0.4.1 writes and reads only the names. Safe on any thread.
+ */
+public final class BuildEdits {
+  private static final byte[] REMOVED = {'-'};
+  private static final byte[] SET = {'+'};
+
+  private final ChunkOutput output;
+  private final LiveTable live;
+  private final ErasedRows erased;
+  private final boolean expiring;
+
+  /** The remainders of partitions that have overtaken an earlier one. */
+  private final Map<Integer, RowChunk> waiting = new HashMap<>();
+
+  private final Deque<Integer> unjoined;
+
+  BuildEdits(RowSite site, LiveTable live, ErasedRows erased, boolean expiring) {
+    this.erased = erased;
+    this.expiring = expiring;
+    this.live = live;
+    output = new ChunkOutput(site, true);
+    unjoined = new ArrayDeque<>(site.partitions());
+  }
+
+  static boolean isSet(Value recorded) {
+    return recorded.bytes().equals(ByteBuffer.wrap(SET));
+  }
+
+  /** Whether release 0.4.1 recorded it, so that it may be set or removed. */
+  static boolean isUnmarked(Value recorded) {
+    return !recorded.bytes().hasRemaining();
+  }
+
+  /**
+   * Takes one partition of both tables, at one position. A row that the log or a deadline may have
+   * changed since the stamp is compared there instead, if a stored chain still gives the base. An
+   * erased key is never recorded.
+   *
+   * @param named the keys in the job's files
+   * @param built the rows that it gave them
+   * @return a row whose deletion may or may not be an edit; null if there is none
+   */
+  @Nullable EncodedRow note(
+      int partition, Keys named, Keys built, Rows base, Rows next, RollForward log) {
+    long time = log.time();
+    // A sweep may have left no trace of what expired.
+    Keys blurred = expiring ? named : new Keys();
+    if (!expiring) {
+      log.stretch(partition, named)
+          .forEachPiece(
+              piece -> piece.forEach(one -> blurred.add(EncodedRow.ofKey(one.change().key()))));
+    }
+    EarlierRows.Dated read = live.earlier().atStamp(partition, blurred, log);
+    LongPredicate expired = deadline -> live.jobTime().hadPassed(deadline, time);
+    var keys = new Rows();
+    Predicate<byte[]> ignored = erased.test();
+    named.all().stream().filter(key -> !ignored.test(key.key())).forEach(keys::add);
+    List<List<EncodedRow>> shards = keys.byShard();
+    ChunkOutput.ShardEntries edits =
+        (shard, entries) -> {
+          for (EncodedRow key : shards.get(shard)) {
+            if (read != null && blurred.contains(key)) {
+              EncodedRow old = read.rows().at(key, read.time());
+              add(entries, key, old, built.get(key), read.time(), expired);
+            } else {
+              // A deletion counts even if the log has since made the row anew.
+              EncodedRow later = built.contains(key) ? next.get(key) : null;
+              add(entries, key, base.at(key, time), later, time, expired);
+            }
+          }
+        };
+    join(partition, output.write(partition, edits));
+    if (read != null || !expiring || live.jobTime().dropsNone()) {
+      return null;
+    }
+    Keys deleted = Keys.of(keys.all().stream().filter(key -> !built.contains(key)).toList());
+    Rows written = log.alone(partition, deleted);
+    return deleted.all().stream()
+        .filter(key -> isOnlyWritten(base.at(key, time), written.get(key), expired))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether all that the job could not have dropped as expired came with these changes. */
+  private static boolean isOnlyWritten(
+      @Nullable EncodedRow row, @Nullable EncodedRow written, LongPredicate expired) {
+    Map<ByteBuffer, Value> lasting = LaterBuilds.tags(row);
+    boolean bare = lasting.isEmpty();
+    lasting.values().removeIf(tag -> expired.test(tag.deadline()));
+    return row != null
+        && written != null
+        && (bare || !lasting.isEmpty())
+        && LaterBuilds.tags(written).keySet().containsAll(lasting.keySet());
+  }
+
+  /** Compares two rows of one time. Leaving out what had expired for the job is no edit. */
+  private void add(
+      Encoder entries,
+      EncodedRow key,
+      @Nullable EncodedRow old,
+      @Nullable EncodedRow later,
+      long time,
+      LongPredicate expired) {
+    TagCursor before = old == null ? Tags.EMPTY.cursor() : old.tags();
+    TagCursor after = later == null ? Tags.EMPTY.cursor() : later.tags();
+    var changed = new Tags.Builder();
+    for (boolean moreOld = before.next(), moreNew = after.next(); moreOld || moreNew; ) {
+      int order = moreOld && moreNew ? before.compareName(after) : moreOld ? -1 : 1;
+      if (order < 0 && !expired.test(before.deadline())) {
+        changed.put(before.name(), REMOVED);
+      } else if (order == 0 ? !before.sameValue(after) : order > 0 && after.deadline() > time) {
+        changed.put(after.name(), SET, after.deadline());
+      }
+      moreOld = order <= 0 ? before.next() : moreOld;
+      moreNew = order >= 0 ? after.next() : moreNew;
+    }
+    Tags names = changed.build();
+    boolean any = !names.equals(Tags.EMPTY);
+    if (later == null || later.at(time) == null) {
+      if (old != null && (any || old.tagsLength() == 0)) {
+        RowChunk.addTombstone(entries, key.key());
+      }
+    } else if (any || old == null) {
+      EncodedRow edit = EncodedRow.of(key.key(), names);
+      RowChunk.addRow(entries, edit.array(), edit.offset(), edit.length());
+    }
+  }
+
+  private synchronized void join(int partition, RowChunk rest) {
+    waiting.put(partition, rest);
+    while (waiting.containsKey(unjoined.peekFirst())) {
+      output.join(Objects.requireNonNull(waiting.remove(unjoined.removeFirst())));
+    }
+  }
+
+  /** The caller closes it. */
+  public ChunkOutput output() {
+    return output;
+  }
+}

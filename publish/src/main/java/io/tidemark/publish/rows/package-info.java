@@ -1,0 +1,2 @@
+/** One partition's rows and keys in memory. */
+package io.tidemark.publish.rows;

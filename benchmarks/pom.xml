@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tidemark-benchmarks</artifactId>
   <description>Read benchmarks, jcstress races and runs of Kafka and Valkey, apart so that their libraries stay out of the product.</description>

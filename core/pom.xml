@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tidemark-core</artifactId>
   <description>Keys, rows, changes and how they apply; positions, digests, the catalog; their encodings.</description>

@@ -4,7 +4,7 @@
   <!-- No parent, so that the jar and this file are all that a user's build needs. -->
   <groupId>io.tidemark</groupId>
   <artifactId>tidemark-java</artifactId>
-  <version>0.5.0</version>
+  <version>0.5.1</version>
   <name>Tidemark for Java</name>
   <description>Subscriber and Writer in one jar, with private copies of Netty, Jackson, hash4j and Prometheus's model.</description>
   <licenses>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tidemark-net</artifactId>
   <description>The real clock, disk, sockets and TLS behind the interfaces of core.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tidemark-replica</artifactId>
   <description>Keeps a table equal to the origin's: load, replay, switch, verify, repair, checkpoint.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
   </parent>
   <artifactId>tidemark-simkit</artifactId>
   <description>A seeded, deterministic clock, network and disk for running protocol logic in one thread.</description>

@@ -24,7 +24,7 @@
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-java</artifactId>
-      <version>0.5.0</version>
+      <version>0.5.1</version>
     </dependency>
     <dependency>
       <!-- The host's own Netty, of another generation than the one inside the library. -->

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.5.0</version>
+    <version>0.5.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidemark-mapped-store</artifactId>

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeInfo(String release, @Nullable Validity certificate, List<String> features) {
   /** This build's. Not from the manifest, which in a host's one big jar would be the host's. */
-  public static final String RELEASE = "0.5.0";
+  public static final String RELEASE = "0.5.1";
 
   private static final int RELEASE_CHARS = 40;
 

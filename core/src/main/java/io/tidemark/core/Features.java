@@ -25,13 +25,17 @@ public final class Features {
   /** All that release 0.5.0 stores or decides otherwise than 0.4.1. */
   public static final String RELEASE_5 = "release-5";
 
+  /** All that release 0.5.1 stores or decides otherwise than 0.5.0. */
+  public static final String RELEASE_5_1 = "release-5-1";
+
   /**
    * Those of release 0.4.1, the oldest that may run beside this one. A leader enables them at once,
    * which also makes any older node stop and ask for an upgrade.
    */
   public static final List<String> BASELINE = List.of(TABLES, STRICT_RULES);
 
-  private static final List<String> SUPPORTED = List.of(TABLES, STRICT_RULES, RELEASE_5);
+  private static final List<String> SUPPORTED =
+      List.of(TABLES, STRICT_RULES, RELEASE_5, RELEASE_5_1);
 
   private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,40}");
 

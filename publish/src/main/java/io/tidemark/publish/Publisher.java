@@ -170,6 +170,11 @@ public final class Publisher implements Rebuilder, AutoCloseable {
     }
 
     @Override
+    public long timeAt(long position) {
+      return Log.readTime(this, position);
+    }
+
+    @Override
     public long after() {
       return feed.after();
     }

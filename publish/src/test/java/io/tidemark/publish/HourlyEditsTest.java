@@ -91,6 +91,19 @@ class HourlyEditsTest extends ExpiringStory {
     assertThat(nightly(cap(2))).isNull();
   }
 
+  /** Most of the last changes before the cut are in other groups than the row. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c", "d"})
+  void aServerKnowsThatATagHadExpiredAtTheCut(String lastKey) throws IOException {
+    origin.servers.divideAmong(5);
+    write(count(5, 5));
+    now += 10;
+    cutAfter(Change.delete(lastKey));
+    expiredBy = 0L;
+    hourly(OTHER);
+    assertThat(nightly(cap(2)).toMap()).isEqualTo(Map.of("cap", "2", "b", ""));
+  }
+
   @Test
   void andTheDeletionOfARowThatIsSweptMeanwhile() throws IOException {
     cutAfter(count(5, 5));

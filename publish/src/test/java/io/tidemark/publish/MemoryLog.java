@@ -66,6 +66,11 @@ final class MemoryLog implements Log {
   }
 
   @Override
+  public long timeAt(long position) {
+    return Log.readTime(this, position);
+  }
+
+  @Override
   public long after() {
     return after;
   }

@@ -91,6 +91,11 @@ class RetentionEdgeTest {
     var log =
         new Log() {
           @Override
+          public long timeAt(long position) {
+            return Log.readTime(this, position);
+          }
+
+          @Override
           public long after() {
             return 0;
           }

@@ -2,10 +2,12 @@ package io.tidemark.publish;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Batch;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.Selection;
 import io.tidemark.core.Slice;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Pinned;
@@ -24,17 +26,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 
 /**
  * Table servers in this process, which share an origin's log, chunks and tables, and hear only
  * bytes from it.
  */
-final class TestServers implements RemoteBuilders, ServerRows, ServerRows.PartLog, AutoCloseable {
+final class TestServers implements RemoteBuilders, ServerRows, AutoCloseable {
   /** None unless the table is to count as placed. */
   volatile List<Builder> builders = List.of();
 
@@ -126,9 +130,15 @@ final class TestServers implements RemoteBuilders, ServerRows, ServerRows.PartLo
     return Groups.ALL;
   }
 
+  /** As on a real server, it lacks the changes of other shares' groups. */
   @Override
   public PartLog log(int part) {
-    return this;
+    Groups own =
+        builders.stream()
+            .filter(builder -> builder.part() == part)
+            .map(Builder::groups)
+            .reduce(Groups.NONE, Groups::or);
+    return new Excerpts(origin, new Selection(own, true));
   }
 
   @Override
@@ -136,19 +146,24 @@ final class TestServers implements RemoteBuilders, ServerRows, ServerRows.PartLo
     return scans.get(pin);
   }
 
-  @Override
-  public Catalog catalog() {
-    return origin.catalog();
-  }
+  private record Excerpts(TestOrigin origin, Selection own) implements PartLog {
+    @Override
+    public Catalog catalog() {
+      return origin.catalog();
+    }
 
-  @Override
-  public long head() {
-    return origin.log.head();
-  }
+    @Override
+    public long head() {
+      return origin.log.head();
+    }
 
-  @Override
-  public Iterator<Batch> batches(long after, long through) {
-    return origin.log.batches(after, through);
+    @Override
+    public Iterator<Batch> batches(long after, long through) {
+      Iterator<Batch> whole = origin.log.batches(after, through);
+      return StreamSupport.stream(Spliterators.spliteratorUnknownSize(whole, 0), false)
+          .map(batch -> BatchIndex.of(batch).excerpt(own))
+          .iterator();
+    }
   }
 
   @Override

@@ -147,6 +147,11 @@ final class Night implements Log, LiveRows {
   }
 
   @Override
+  public long timeAt(long position) {
+    return Log.readTime(this, position);
+  }
+
+  @Override
   public long after() {
     return 0;
   }

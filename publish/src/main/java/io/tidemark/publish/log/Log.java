@@ -80,17 +80,24 @@ public interface Log {
     }
   }
 
-  /** The Unix second of the write at a position; 0 if it has none, or is no longer held. */
-  default long timeAt(long position) {
-    long[] time = {0};
-    if (position > after()) {
-      Logged.forEachWithSweeps(
-          range(position - 1, position).next(),
-          position - 1,
-          position,
-          logged -> time[0] = logged.change().time());
+  /**
+   * The Unix second of the write at a position; 0 if that was stored undated, or is no longer held.
+   * Throws rather than guess. It has no default, as some logs lack other groups' changes.
+   */
+  long timeAt(long position);
+
+  /** {@link #timeAt} for a log that has every group's changes. */
+  static long readTime(Log log, long position) {
+    if (position <= log.after()) {
+      return 0;
     }
-    return time[0];
+    var found = new ArrayList<Logged>();
+    Logged.forEachWithSweeps(
+        log.range(position - 1, position).next(), position - 1, position, found::add);
+    if (found.isEmpty()) {
+      throw new IllegalStateException("this log lacks the change at position " + position);
+    }
+    return found.getFirst().change().time();
   }
 
   /** The batches that overlap a range. Throws rather than skip any or end early. */

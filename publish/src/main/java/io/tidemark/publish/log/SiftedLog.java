@@ -111,6 +111,21 @@ public final class SiftedLog implements Log {
   }
 
   @Override
+  public long timeAt(long position) {
+    return whole.timeAt(position);
+  }
+
+  @Override
+  public @Nullable OffsetIndex offsets() {
+    return whole.offsets();
+  }
+
+  @Override
+  public boolean isBeingCopied() {
+    return whole.isBeingCopied();
+  }
+
+  @Override
   public Iterator<Batch> batches(long after, long through) {
     return whole.batches(after, through);
   }

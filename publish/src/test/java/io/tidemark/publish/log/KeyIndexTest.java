@@ -88,6 +88,11 @@ class KeyIndexTest {
     }
 
     @Override
+    public long timeAt(long position) {
+      return Log.readTime(this, position);
+    }
+
+    @Override
     public long after() {
       return after;
     }

@@ -69,6 +69,11 @@ class OffsetSearchTest {
     }
 
     @Override
+    public long timeAt(long position) {
+      return Log.readTime(this, position);
+    }
+
+    @Override
     public long after() {
       return 0;
     }

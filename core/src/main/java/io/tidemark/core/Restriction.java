@@ -78,6 +78,23 @@ public record Restriction(
     return null;
   }
 
+  /** The blocks and freezes among these. */
+  public static List<Restriction> stops(List<Restriction> all) {
+    return all.stream().filter(each -> each.kind != Kind.SIZE).toList();
+  }
+
+  /** Whether both limit a table to the same size until the same time, or neither limits it. */
+  public static boolean limitAlike(List<Restriction> some, List<Restriction> others) {
+    return limits(some).equals(limits(others));
+  }
+
+  private static List<List<Long>> limits(List<Restriction> all) {
+    return all.stream()
+        .filter(each -> each.kind == Kind.SIZE)
+        .map(each -> List.of(each.maxBytes, each.untilMs))
+        .toList();
+  }
+
   /** Whether a refusal with this code lasts until an operator lifts a restriction. */
   public static boolean isCode(String code) {
     return Stream.of(Kind.values()).anyMatch(kind -> kind.code.equals(code));

@@ -75,7 +75,9 @@ final class FeatureWord {
   /** A failover must not let a blocked writer in. The copy of the log goes on in any case. */
   private void copy(List<Restriction> theirs) {
     Catalog here = Catalog.fromBytesOrTree(origins.call(brief(Call.get("/v1/catalog"))));
-    if (here.policy().restrictions().equals(theirs)) {
+    List<Restriction> own = here.policy().restrictions();
+    if (Restriction.stops(own).equals(Restriction.stops(theirs))
+        && Restriction.limitAlike(own, theirs)) {
       return;
     }
     try {
@@ -86,7 +88,9 @@ final class FeatureWord {
               .json(Json.bytes(theirs)));
       refused = false;
     } catch (RefusedException e) {
-      if (!refused) {
+      if (e.code().equals("forbidden")) {
+        throw e;
+      } else if (!refused) {
         progress.accept(
             "the blocks, freezes and limit of size are not copied yet: " + e.getMessage());
       }

@@ -10,17 +10,19 @@ import io.tidemark.sidecar.redis.RedisServer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts a subscriber and puts its HTTP interface in front of it. */
 public final class SidecarNode implements RunningNode {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final SubscriberHttp http;
   private final Subscriber subscriber;
 
   private SidecarNode(NodeOptions options, SubscriberBuilder tuned, @Nullable String resp)
       throws IOException {
     try {
-      var http = new SubscriberHttp(options);
+      http = new SubscriberHttp(options);
       opened.push(http);
       subscriber =
           tuned
@@ -66,6 +68,11 @@ public final class SidecarNode implements RunningNode {
 
   public Subscriber subscriber() {
     return subscriber;
+  }
+
+  @Override
+  public Set<String> routes() {
+    return http.routes();
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,10 @@ public final class SubscriberHttp implements HttpPort {
   @Override
   public String url() {
     return http.url();
+  }
+
+  Set<String> routes() {
+    return http.server().routes();
   }
 
   @Override

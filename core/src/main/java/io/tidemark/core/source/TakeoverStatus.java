@@ -56,6 +56,11 @@ public record TakeoverStatus(
         BARE_FEED + ChunkId.of(feed.getBytes(StandardCharsets.UTF_8)).a(), feed, 0, 0, -1);
   }
 
+  /** Whether {@link #ofBareFeed} gives sources such names. */
+  public static boolean isOfBareFeed(String source) {
+    return source.startsWith(BARE_FEED) && source.substring(BARE_FEED.length()).matches("-?\\d+");
+  }
+
   public boolean standsForFeed() {
     return source.startsWith(BARE_FEED) && !feed.isEmpty();
   }

@@ -26,7 +26,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +178,13 @@ public final class HttpServer implements AutoCloseable {
     decoration = how;
   }
 
+  /** The routes of all views of this port, such as {@code GET /v1/cuts}. */
+  public Set<String> routes() {
+    return Stream.concat(Stream.of(port, port.wholeNode), port.tables.values().stream())
+        .flatMap(view -> view.routes.names())
+        .collect(Collectors.toSet());
+  }
+
   public void start() {
     started = true;
   }
@@ -261,6 +271,11 @@ public final class HttpServer implements AutoCloseable {
         peer = new Peer(credentials, tls.engine().getSession());
       }
       Peer caller = peer;
+      Predicate<Permission> everywhere = wanted -> caller.holdsEverywhere(wanted.holders());
+      request.rights(
+          new Rights(
+              table == null ? everywhere : wanted -> caller.mayUse(table, wanted.holders()),
+              everywhere));
       if (permission == Permission.OPEN) {
         request.grantedTables(each -> caller.mayUse(each, Permission.OBSERVE.holders()));
         request.seesAllTables(caller.holdsEverywhere(Permission.OBSERVE.holders()));
@@ -274,9 +289,8 @@ public final class HttpServer implements AutoCloseable {
       if (table != null && !caller.mayUse(table, roles)) {
         throw ApiException.notGranted(table);
       }
-      if (table == null && permission == Permission.ADMIN && !caller.holdsEverywhere(roles)) {
-        throw new ApiException(
-            403, "forbidden", "these credentials are limited to some tables, and this needs all");
+      if (table == null && permission == Permission.ADMIN) {
+        request.rights().requireUnrestrictedAdmin("this");
       }
       request.grantedTables(each -> caller.mayUse(each, roles));
       request.caller(caller.ownName());

@@ -10,8 +10,8 @@ public interface LineService {
   /** Throws an {@link ApiException} if the node takes no lines yet. */
   default void requireReady() {}
 
-  /** The service for one line, given its {@link Request#caller}. */
-  default LineService calledBy(String caller) {
+  /** The service for one line, given its {@link Request#caller} and {@link Request#rights}. */
+  default LineService calledBy(String caller, Rights rights) {
     return this;
   }
 

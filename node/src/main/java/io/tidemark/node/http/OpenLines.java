@@ -60,7 +60,11 @@ public final class OpenLines {
           .handshake(channel, whole);
       var line =
           new ServedLine(
-              channel, service.calledBy(request.caller()), limits, memory, request.admitted());
+              channel,
+              service.calledBy(request.caller(), request.rights()),
+              limits,
+              memory,
+              request.admitted());
       channel.pipeline().remove(connection).addLast(WebSockets.sharedFlushes(), line);
       open.put(line, channel);
       channel.closeFuture().addListener(_ -> open.remove(line));

@@ -30,6 +30,7 @@ public final class Request {
   private Predicate<TableName> granted = _ -> true;
   private boolean seesAllTables = true;
   private String caller = "";
+  private Rights rights = Rights.ALL;
 
   Request(HttpRequest head, RequestBody body, BooleanSupplier connected) {
     this.head = head;
@@ -83,6 +84,14 @@ public final class Request {
   /** The name in the caller's own certificate; empty if that is shared, or there is none. */
   public String caller() {
     return caller;
+  }
+
+  void rights(Rights held) {
+    rights = held;
+  }
+
+  public Rights rights() {
+    return rights;
   }
 
   void seesAllTables(boolean sees) {

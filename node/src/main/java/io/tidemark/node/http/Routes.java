@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the handler for a method and a path. Routes may be added from any thread. */
@@ -36,6 +37,14 @@ final class Routes {
 
   Consumer<Request> guardOf(Route route) {
     return guards.getOrDefault(Map.entry(route.method(), route.segments()), _ -> {});
+  }
+
+  Stream<String> names() {
+    return routes.stream()
+        .map(route ->
+            route.method()
+                + " "
+                + (route.segments().isEmpty() ? "/" : String.join("/", route.segments())));
   }
 
   boolean hasPathOf(Request request) {

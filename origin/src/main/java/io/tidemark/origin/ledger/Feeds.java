@@ -29,7 +29,7 @@ public final class Feeds {
   private static final int OLD_CAP = 100;
 
   /** Stands for the feeds that were refused. It never proves, so staleness is unknown. */
-  static final String REFUSED = "tidemark.refused";
+  public static final String REFUSED = "tidemark.refused";
 
   /**
    * One continuous feed.

@@ -98,10 +98,13 @@ final class LeaderWarmUp implements Chores.Chore {
     List<List<Change>> parts = changes.stream().map(List::of).toList();
     // After an election, a writer's requests come all at once.
     var first =
-        WriteRoutes.submission("", new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake, 0);
-    WriteRoutes.submission("", new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake, 0).get();
+        WriteRoutes.submission(
+            save -> save, new Submission(NAME, 1, parts).toBytes(), _ -> {}, intake, 0);
+    WriteRoutes.submission(
+            save -> save, new Submission(NAME, 2, parts).toBytes(), _ -> {}, intake, 0)
+        .get();
     first.get();
-    WriteRoutes.json("", fromSource(changes), _ -> {}, intake).get();
+    WriteRoutes.json(save -> save, fromSource(changes), _ -> {}, intake).get();
   }
 
   private CompletableFuture<Outcome> rehearse(Proposal.Save save) {

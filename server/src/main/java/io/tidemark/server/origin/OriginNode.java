@@ -52,6 +52,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -334,6 +335,11 @@ public final class OriginNode implements RunningNode {
   /** See {@link OriginTables#flipByte}. */
   public CompletableFuture<Void> flipByte(byte[] key) {
     return origin.tables().flipByte(key);
+  }
+
+  @Override
+  public Set<String> routes() {
+    return host.http().server().routes();
   }
 
   @Override

@@ -213,7 +213,7 @@ final class ServedTable {
             () -> state.features().contains(Features.RELEASE_5));
     writes.addTo(http);
     new FeedRoutes(consensus).addTo(http);
-    publishes.register(http, consensus::isLeader, consensus::standby);
+    publishes.register(http, consensus);
     new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
     new TicketRoutes(proposer, consensus::wallMillis).register(http);
     var exports = new ExportRoutes(publisher.site(), consensus::unixMillis);
@@ -267,6 +267,7 @@ final class ServedTable {
     // A restore of named tables alone leaves the default one waiting for good.
     standBy(
         http,
+        all,
         () ->
             seeds.awaited() != null
                 && (table != null || all.size() <= 1 || consensus.seed() != null));
@@ -334,16 +335,24 @@ final class ServedTable {
   }
 
   /** Holds features back while the nodes of a primary, or of a lost cluster, may yet come. */
-  private void standBy(HttpServer http, BooleanSupplier restoring) {
+  private void standBy(HttpServer http, Collection<ServedTable> all, BooleanSupplier restoring) {
     FeatureGate gate = origin.features();
     gate.standsByWhile(() ->
         restoring.getAsBoolean() || origin.consensus().proofs().feed(Copy.SOURCE).isPresent());
     http.post(
         "/v1/copies/features",
-        Permission.WRITE,
+        Permission.ADMIN,
         request -> {
-          gate.hearOfPrimary(
-              List.of(Objects.requireNonNullElse(request.query("names"), "").split(",", -1)));
+          List<String> names =
+              List.of(Objects.requireNonNullElse(request.query("names"), "").split(",", -1));
+          // A feature that one table has, all others get. It shuts out the nodes that lack it.
+          for (String name : names) {
+            if (!name.isEmpty()
+                && all.stream().noneMatch(each -> each.origin.state().features().contains(name))) {
+              request.rights().requireUnrestrictedAdmin("enabling the feature " + name);
+            }
+          }
+          gate.hearOfPrimary(names);
           if (request.queryFlag("at_once")) {
             gate.inherited()
                 .forEach(command -> ControlAnswers.await(origin.proposer().propose(command)));

@@ -258,6 +258,11 @@ public final class RelayNode implements RunningNode {
   }
 
   @Override
+  public Set<String> routes() {
+    return host.http().server().routes();
+  }
+
+  @Override
   public Node node() {
     return host.self();
   }

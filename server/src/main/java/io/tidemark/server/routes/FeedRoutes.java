@@ -43,7 +43,7 @@ public record FeedRoutes(Consensus member) {
         _ -> Response.json(Json.object("token", proofs().now().token())));
     var insistence = new Insistence();
     server.post("/v1/feeds/proof", Permission.WRITE, request -> proof(request, insistence));
-    server.post("/v1/copies/level", Permission.WRITE, this::level);
+    server.post("/v1/copies/level", Permission.ADMIN, this::level);
     server.get("/v1/feeds", Permission.OBSERVE, _ -> list());
     server.get("/v1/following", Permission.OBSERVE, _ -> following());
   }
@@ -85,6 +85,8 @@ public record FeedRoutes(Consensus member) {
   private Response proof(Request request, Insistence insistence) throws Exception {
     byte[] bytes = request.bytes(BODY_BYTES);
     Body body = JsonStreams.whole(bytes, 0, bytes.length, FeedRoutes::read);
+    Copying.checkName(request.rights(), body.feed);
+    body.ends.keySet().forEach(source -> Copying.checkName(request.rights(), source));
     Proofs proofs = proofs();
     // A rewind, a new source or a retirement that this origin lacks would make its answer false.
     ControlAnswers.await(member.current());

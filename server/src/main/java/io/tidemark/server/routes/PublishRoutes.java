@@ -12,12 +12,12 @@ import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.ledger.Outcome;
-import io.tidemark.origin.ledger.StandbyState;
 import io.tidemark.publish.Preparation;
 import io.tidemark.publish.Provenance;
 import io.tidemark.publish.Publication;
@@ -93,13 +93,13 @@ public final class PublishRoutes {
     preparation = new Preparation(site);
   }
 
-  public void register(HttpServer http, BooleanSupplier leads, Supplier<StandbyState> standby) {
-    http.post("/v1/publish", Permission.PUBLISH, request -> start(request, leads, standby, false));
-    http.post(RevertReport.PATH, Permission.ADMIN, request -> start(request, leads, standby, true));
+  public void register(HttpServer http, Consensus consensus) {
+    http.post("/v1/publish", Permission.PUBLISH, request -> start(request, consensus, false));
+    http.post(RevertReport.PATH, Permission.ADMIN, request -> start(request, consensus, true));
     http.post(
         "/v1/cuts/{cut}/prepare",
         Permission.PUBLISH,
-        request -> prepare(request, leads.getAsBoolean()));
+        request -> prepare(request, consensus.isLeader()));
     new IntakeRoutes(
             name -> open(name).map(upload -> upload.publication().crew().intake()).orElse(null),
             (name, failure) ->
@@ -156,9 +156,8 @@ public final class PublishRoutes {
     return Response.json(Map.of());
   }
 
-  private Response start(
-      Request request, BooleanSupplier leads, Supplier<StandbyState> standby, boolean reverts)
-      throws IOException {
+  private Response start(Request request, Consensus consensus, boolean reverts) throws IOException {
+    BooleanSupplier leads = consensus::isLeader;
     checkFollower(request, leads.getAsBoolean());
     long parts = request.queryLong("parts", 1);
     long uploader = request.queryLong("uploader", 0);
@@ -179,11 +178,14 @@ public final class PublishRoutes {
       throw ApiException.unavailable("this origin has not prepared that cut");
     }
     ControlAnswers.await(site.versions().sync());
+    Copying.checkBuild(
+        request.rights(), asked, consensus.seed(), site.sources().offsets().keySet());
     Optional<Published> earlier = site.versions().history().withId(asked.id());
     if (earlier.isPresent() && !asked.dryRun()) {
       return retry(earlier.get(), asked, (int) uploader, (int) parts, request.query("digest"));
     }
-    Outcome.Refused takenOver = asked.followed() == null ? null : standby.get().refusalToCopy();
+    Outcome.Refused takenOver =
+        asked.followed() == null ? null : consensus.standby().refusalToCopy();
     if (takenOver != null) {
       throw WriteRoutes.error(takenOver);
     } else if (takesNoBuilds.getAsBoolean()

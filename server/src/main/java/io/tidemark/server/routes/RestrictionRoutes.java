@@ -87,13 +87,13 @@ public record RestrictionRoutes(
     return change(
         request,
         List.of(),
-        kinds(request).stream()
+        allowedKinds(request).stream()
             .map(kind -> new Restriction(kind, writer(request), maxBytes, now, until, reason))
             .toList());
   }
 
   private Response lift(Request request) {
-    List<Restriction.Kind> kinds = kinds(request);
+    List<Restriction.Kind> kinds = allowedKinds(request);
     List<Restriction> lifted =
         current().stream()
             .filter(each -> kinds.contains(each.kind()) && each.writer().equals(writer(request)))
@@ -112,7 +112,17 @@ public record RestrictionRoutes(
       throw new ApiException(
           409, "taken_over", "this table has taken over, and keeps its own restrictions");
     }
-    return change(request, own, List.of(theirs));
+    if (!Restriction.limitAlike(own, List.of(theirs))) {
+      requireMayLimit(request);
+      return change(request, own, List.of(theirs));
+    }
+    // Sending the limit again could undo a change of it that was made meanwhile.
+    return change(request, Restriction.stops(own), Restriction.stops(List.of(theirs)));
+  }
+
+  /** The limit protects the hosts, which other tables share. */
+  private static void requireMayLimit(Request request) {
+    request.rights().requireUnrestrictedAdmin("changing a limit of size");
   }
 
   private Response change(Request request, List<Restriction> lifted, List<Restriction> set) {
@@ -132,6 +142,14 @@ public record RestrictionRoutes(
 
   private static String writer(Request request) {
     return Objects.requireNonNullElse(request.query("writer"), "");
+  }
+
+  private static List<Restriction.Kind> allowedKinds(Request request) {
+    List<Restriction.Kind> kinds = kinds(request);
+    if (kinds.contains(Restriction.Kind.SIZE)) {
+      requireMayLimit(request);
+    }
+    return kinds;
   }
 
   private static List<Restriction.Kind> kinds(Request request) {

@@ -22,6 +22,7 @@ import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.LineService;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
+import io.tidemark.node.http.Rights;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.RaftGroup;
 import io.tidemark.origin.control.Command;
@@ -44,6 +45,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP side of writing. */
@@ -54,6 +56,7 @@ public final class WriteRoutes {
   /** JSON spells the largest write in more bytes than it counts as. */
   static final int JSON_BYTES = 4 * Limits.WRITE_BYTES;
 
+  private static final String COPIES = "/v1/copies";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final WriteIntake intake = new WriteIntake(this::submit);
@@ -77,14 +80,14 @@ public final class WriteRoutes {
           "/v1/changes",
           measured(this::changes),
           BookmarkedWrite.PATH,
-          measured((caller, _, body, hold) ->
+          measured((door, _, body, hold) ->
               intake
-                  .submit(body, false, hold, bytes -> WriteBody.fromBookmarked(bytes).by(caller))
+                  .submit(body, false, hold, bytes -> door.apply(WriteBody.fromBookmarked(bytes)))
                   .thenApply(WriteRoutes::bookmarked)),
-          "/v1/copies",
-          measured((caller, _, body, hold) ->
+          COPIES,
+          measured((door, _, body, hold) ->
               intake
-                  .submit(body, false, hold, bytes -> CopyBody.fromBytes(bytes).by(caller))
+                  .submit(body, false, hold, bytes -> door.apply(CopyBody.fromBytes(bytes)))
                   .thenApply(WriteRoutes::positions)),
           "/v1/writers",
           (_, type, body, _) -> openWriter(type, body));
@@ -92,7 +95,10 @@ public final class WriteRoutes {
   /** Parses and submits one kind of write, without waiting. */
   private interface Kind {
     CompletableFuture<Response> answer(
-        String caller, @Nullable String contentType, byte[] body, LongConsumer hold);
+        UnaryOperator<Proposal.Save> door,
+        @Nullable String contentType,
+        byte[] body,
+        LongConsumer hold);
   }
 
   public WriteRoutes(Consensus member) {
@@ -125,8 +131,7 @@ public final class WriteRoutes {
   }
 
   private Kind measured(Kind kind) {
-    return (caller, type, body, hold) ->
-        metrics.measure(() -> kind.answer(caller, type, body, hold));
+    return (door, type, body, hold) -> metrics.measure(() -> kind.answer(door, type, body, hold));
   }
 
   public void register(Metrics all) {
@@ -138,13 +143,15 @@ public final class WriteRoutes {
     kinds.forEach((path, kind) ->
         server.post(
             path,
-            Permission.WRITE,
+            path.equals(COPIES) ? Permission.ADMIN : Permission.WRITE,
             request -> {
               String type = request.header("Content-Type");
               byte[] body = request.bytes(bodyBytes(path, type), intake.roomCheck());
-              return withLeader(kind.answer(request.caller(), type, body, request::hold).get());
+              var door = door(request.caller(), request.rights());
+              return withLeader(kind.answer(door, type, body, request::hold).get());
             }));
-    member.onLeaderChange(server.lines(Permission.WRITE, new OnLines(""))::announce);
+    member.onLeaderChange(
+        server.lines(Permission.WRITE, new OnLines(UnaryOperator.identity()))::announce);
     server.get(
         Submission.LOG_ID_PATH,
         Permission.OBSERVE,
@@ -152,6 +159,14 @@ public final class WriteRoutes {
     server.get("/v1/sources", Permission.OBSERVE, _ -> sources());
     server.post("/v1/sources/retire", Permission.ADMIN, this::retire);
     new SetAsideRoutes(this).addTo(server);
+  }
+
+  /** Holds a parsed write to its caller's rights, and gives it the caller's name. */
+  private static UnaryOperator<Proposal.Save> door(String caller, Rights rights) {
+    return save -> {
+      Copying.checkWrite(rights, save.claim());
+      return save.by(caller);
+    };
   }
 
   /** An address can pass to another cluster, so any request may say which log it is meant for. */
@@ -186,15 +201,15 @@ public final class WriteRoutes {
   }
 
   private final class OnLines implements LineService {
-    private final String caller;
+    private final UnaryOperator<Proposal.Save> door;
 
-    OnLines(String caller) {
-      this.caller = caller;
+    OnLines(UnaryOperator<Proposal.Save> door) {
+      this.door = door;
     }
 
     @Override
-    public LineService calledBy(String name) {
-      return new OnLines(name);
+    public LineService calledBy(String caller, Rights rights) {
+      return new OnLines(door(caller, rights));
     }
 
     @Override
@@ -227,7 +242,7 @@ public final class WriteRoutes {
     public CompletableFuture<Response> answer(
         LineMessage.Head head, byte[] body, LongConsumer hold) {
       return Objects.requireNonNull(kinds.get(head.path()))
-          .answer(caller, head.contentType(), body, hold);
+          .answer(door, head.contentType(), body, hold);
     }
   }
 
@@ -237,29 +252,36 @@ public final class WriteRoutes {
   }
 
   private CompletableFuture<Response> changes(
-      String caller, @Nullable String contentType, byte[] body, LongConsumer hold) {
+      UnaryOperator<Proposal.Save> door,
+      @Nullable String contentType,
+      byte[] body,
+      LongConsumer hold) {
     return Submission.CONTENT_TYPE.equals(contentType)
-        ? submission(caller, body, hold, intake, member.askedMillis())
-        : json(caller, body, hold, intake);
+        ? submission(door, body, hold, intake, member.askedMillis())
+        : json(door, body, hold, intake);
   }
 
   /** Answers a write in JSON. */
   public static CompletableFuture<Response> json(
-      String caller, byte[] body, LongConsumer hold, WriteIntake intake) {
+      UnaryOperator<Proposal.Save> door, byte[] body, LongConsumer hold, WriteIntake intake) {
     return intake
-        .submit(body, true, hold, bytes -> WriteBody.fromJson(bytes).by(caller))
+        .submit(body, true, hold, bytes -> door.apply(WriteBody.fromJson(bytes)))
         .thenApply(WriteRoutes::withEpoch);
   }
 
   /** Answers the body of a {@code Writer}'s request. */
   public static CompletableFuture<Response> submission(
-      String caller, byte[] body, LongConsumer hold, WriteIntake intake, int askedMillis) {
+      UnaryOperator<Proposal.Save> door,
+      byte[] body,
+      LongConsumer hold,
+      WriteIntake intake,
+      int askedMillis) {
     return intake
         .submit(
             body,
             false,
             hold,
-            bytes -> WriteBody.fromSubmission(Submission.fromBytes(bytes)).by(caller))
+            bytes -> door.apply(WriteBody.fromSubmission(Submission.fromBytes(bytes))))
         .thenApply(outcome ->
             Response.of(
                 Response.BINARY,

@@ -217,6 +217,11 @@ public final class TableServerNode implements RunningNode {
   }
 
   @Override
+  public Set<String> routes() {
+    return host.http().server().routes();
+  }
+
+  @Override
   public Node node() {
     return host.self();
   }

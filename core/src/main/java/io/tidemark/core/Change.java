@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * @param exact whether it is a saved increment that follows {@code ExactSum}. Those that were saved
  *     before {@link Features#RELEASE_5} take any other value for 0, and saturate. Only {@link
  *     #encodeSaved} keeps it, and equality leaves it out
+ * @param made the unsigned Unix second that {@link #madeAt} was given, for a ttl that is given
+ *     afterwards; otherwise 0. A change's encoding and equality leave it out
  */
-public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl, boolean exact) {
+public record Change(
+    Op op, byte[] key, Tags tags, long by, long time, long ttl, boolean exact, int made) {
   /** What a change does. */
   public enum Op {
     PUT,
@@ -91,6 +94,10 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
     }
   }
 
+  public Change(Op op, byte[] key, Tags tags, long by, long time, long ttl, boolean exact) {
+    this(op, key, tags, by, time, ttl, exact, 0);
+  }
+
   public Change(Op op, byte[] key, Tags tags, long by, long time, long ttl) {
     this(op, key, tags, by, time, ttl, false);
   }
@@ -120,7 +127,7 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
 
   /**
    * The same put, {@code setTags} or increment, whose tags last this long from when it is saved,
-   * rounded up to a second. An increment gives a deadline only to a tag that it creates.
+   * or was {@linkplain #madeAt made}, rounded up to a second. An increment gives a deadline only to a tag that it creates.
    *
    * @throws IllegalArgumentException if it sets no tags or has deadlines, or the time is not
    *     positive
@@ -133,7 +140,8 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
       throw new IllegalArgumentException(problem);
     }
     requireATag();
-    return new Change(op, key, tags, by, time, seconds);
+    var lasting = new Change(op, key, tags, by, time, seconds, false, made);
+    return made == 0 ? lasting : lasting.countedFrom(1000 * Integer.toUnsignedLong(made));
   }
 
   private static @Nullable String ttlProblem(Op op, Tags tags, long seconds) {
@@ -165,14 +173,17 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
    * The same change, as made at this time, from which any ttl then counts. If it is an increment
    * that is sent again after a restore, it counts in the window of that time.
    *
-   * @throws IllegalArgumentException if the time is not from 1970 to 2106
+   * @throws IllegalArgumentException if the time is not from 1970 to 2106, or it has another
    */
   public Change madeAt(Instant made) {
     long seconds = made.getEpochSecond();
     if (seconds < 1 || seconds > Deadlines.LATEST) {
       throw new IllegalArgumentException("made must be in Unix seconds, from 1970 to 2106");
+    } else if (this.made != 0 && this.made != (int) seconds) {
+      throw new IllegalArgumentException("the change already says when it was made");
     }
-    return Made.at(countedFrom(1000 * seconds), seconds);
+    Tags dated = Made.at(countedFrom(1000 * seconds), seconds).tags;
+    return new Change(op, key, dated, by, time, 0, exact, (int) seconds);
   }
 
   private void requireATag() {
@@ -183,7 +194,7 @@ public record Change(Op op, byte[] key, Tags tags, long by, long time, long ttl,
   }
 
   private Change expiringAt(long seconds) {
-    return new Change(op, key, tags.withDeadline(seconds), by, time, 0, exact);
+    return new Change(op, key, tags.withDeadline(seconds), by, time, 0, exact, made);
   }
 
   /** The same with any ttl turned into deadlines. */

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""rec-29. A writer is already retrying when a new cluster starts, and goes on while the first table is published. In a cluster that has
+"""A writer is already retrying when a new cluster starts, and goes on while the first table is published. In a cluster that has
 only ever run this release, the log must name it in each of its changes, and a revert of it must take all of them back.
 --control: the writer starts once the origins are ready."""
 import json, threading, time

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""rec-20. A writer spoils some scores while a nightly job runs, and the build is published. The writer is then reverted. A revert that
+"""A writer spoils some scores while a nightly job runs, and the build is published. The writer is then reverted. A revert that
 exits with 0 must leave none of the writer's values. --control: the writer comes after the publish."""
 from pastlib import cut, exported, finish, revert, second, send, start, tags
 from rig import CONTROL, run

@@ -126,8 +126,9 @@ public record Change(
   }
 
   /**
-   * The same put, {@code setTags} or increment, whose tags last this long from when it is saved,
-   * or was {@linkplain #madeAt made}, rounded up to a second. An increment gives a deadline only to a tag that it creates.
+   * The same put, {@code setTags} or increment, whose tags last this long from when it is saved, or
+   * was {@linkplain #madeAt made}, rounded up to a second. An increment gives a deadline only to a
+   * tag that it creates.
    *
    * @throws IllegalArgumentException if it sets no tags or has deadlines, or the time is not
    *     positive

@@ -74,7 +74,8 @@ public final class HistoryCommand extends Action {
     for (JsonNode entry : answer.path("entries")) {
       String op = entry.path("op").asString();
       columns.add(
-          Instant.ofEpochSecond(entry.path("time").asLong()),
+          Instant.ofEpochSecond(entry.path("time").asLong())
+              + (entry.has("time_in_doubt") ? " or later" : ""),
           entry.path("position"),
           entry.path("writer").stringValue(null),
           Set.of("build", "rollback", "revert").contains(op)

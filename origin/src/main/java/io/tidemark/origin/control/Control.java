@@ -220,7 +220,7 @@ public record Control(
     return new Control(roster, releases, holds, logAfter, adoption, next, past);
   }
 
-  private Control with(Past next) {
+  Control with(Past next) {
     return new Control(roster, releases, holds, logAfter, adoption, erasures, next);
   }
 
@@ -343,7 +343,7 @@ public record Control(
   void write(FieldWriter out) {
     out.message(1, roster::write).message(2, releases::write).messages(3, holds.all(), Hold::write);
     out.uint(4, logAfter).message(5, adoption::write).message(6, erasures::write);
-    past.write(out, 60);
+    past.write(out, 60, 67);
   }
 
   static Control read(FieldReader in) {
@@ -354,7 +354,7 @@ public record Control(
         in.uint(4),
         in.message(5, AdoptionState::read),
         in.message(6, Erasures::read),
-        Past.read(in, 60));
+        Past.read(in, 60, 67));
   }
 
   /**

@@ -46,7 +46,12 @@ public record Hold(
     /** Chunks on their way to a majority. It keeps the version whose chain they extend, if any. */
     REPLICATION,
     /** Marks a cut whose rows or changes have been read. It ends with the cut. */
-    READ
+    READ,
+    /**
+     * Work that reads stored chains, and the log from their snapshots on. Needs the feature {@code
+     * release-5-1}.
+     */
+    CHAINS
   }
 
   /** The name of the hold that marks this cut as read. */

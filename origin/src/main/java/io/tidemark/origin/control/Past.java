@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * version's own. Fresh snapshots come often, so only one of each half day stays, and the versions
  * in between are kept as its deltas.
  */
-public record Past(List<Era> eras) {
-  public static final Past NONE = new Past(List.of());
+public record Past(List<Era> eras, DoubtedTimes doubts) {
+  public static final Past NONE = new Past(List.of(), DoubtedTimes.NONE);
 
   /** How far back it reaches, unless the log's retention is shorter. */
   public static final Duration LENGTH = Duration.ofHours(24);
@@ -107,7 +107,23 @@ public record Past(List<Era> eras) {
             chain);
     return last != null && next.continues(last) && last.chain.equals(chain)
         ? this
-        : new Past(Stream.concat(eras.stream(), Stream.of(next)).toList());
+        : new Past(Stream.concat(eras.stream(), Stream.of(next)).toList(), doubts);
+  }
+
+  /** From here on, the log's time may lack an outage. */
+  public Past doubted(long head, long unixMillis) {
+    return new Past(eras, doubts.begun(head, unixMillis));
+  }
+
+  /** The doubt has ended, and the time has gone forward by so much to this one. */
+  public Past sure(long head, long unixMillis, long stepMillis) {
+    long changedMillis = 0;
+    for (int i = 0; i < eras.size(); i++) {
+      if (i == 0 || eras.get(i).version != eras.get(i - 1).version) {
+        changedMillis = eras.get(i).unixMillis;
+      }
+    }
+    return new Past(eras, doubts.ended(head, unixMillis, stepMillis, changedMillis));
   }
 
   /** Without what is too old or too large, or holds a row that is due to leave the disks. */
@@ -131,7 +147,9 @@ public record Past(List<Era> eras) {
       first--;
     }
     List<Era> left = kept.subList(first, kept.size());
-    return left.equals(eras) ? this : new Past(List.copyOf(left));
+    return left.equals(eras)
+        ? this
+        : new Past(List.copyOf(left), doubts.since(left.getFirst().unixMillis));
   }
 
   private List<Era> thinned(long apartMillis) {
@@ -167,14 +185,15 @@ public record Past(List<Era> eras) {
     while (first > 0 && !eras.get(first - 1).chain.manifests().contains(manifest)) {
       first--;
     }
-    return new Past(List.copyOf(eras.subList(first, eras.size())));
+    return new Past(List.copyOf(eras.subList(first, eras.size())), doubts);
   }
 
-  void write(FieldWriter out, int field) {
+  void write(FieldWriter out, int field, int doubtsField) {
     out.messages(field, eras, Era::write);
+    doubts.write(out, doubtsField);
   }
 
-  static Past read(FieldReader in, int field) {
-    return new Past(in.messages(field, Era::read));
+  static Past read(FieldReader in, int field, int doubtsField) {
+    return new Past(in.messages(field, Era::read), DoubtedTimes.read(in, doubtsField));
   }
 }

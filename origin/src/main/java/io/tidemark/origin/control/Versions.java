@@ -46,6 +46,25 @@ public interface Versions extends VersionView {
     return hold(name, Hold.Kind.PUBLISH, position, Hold.NO_VERSION, lifetime);
   }
 
+  /**
+   * Takes or renews a hold for a reader of stored chains, which delays neither a move nor the
+   * dropping of the log before them.
+   */
+  default CompletableFuture<Hold> holdChains(
+      String name, long position, List<ChunkId> read, Duration lifetime) {
+    return holdForWork(name, position, read, lifetime);
+  }
+
+  /** What a majority would have free above its reserve if no reader were using the disk. */
+  default long lastingSpareBytes() {
+    return spareBytes();
+  }
+
+  /** Whether the origins keep these manifests for some other reason than a hold of work. */
+  default boolean keeps(List<ChunkId> manifests) {
+    return true;
+  }
+
   /** Ends a hold, if there is one of that name. */
   CompletableFuture<Void> release(String name);
 

@@ -26,6 +26,7 @@ import java.util.Set;
  * @param claimedBytes what its builds of all tables will take on each origin's disk
  * @param askedMillis the shortest time between frames that its children ask for; 0 if none does
  * @param copying whether it has yet to copy the older part of the retained log
+ * @param scratchBytes what readers of all tables have on its disk for now
  */
 public record OriginHealth(
     NodeInfo nodeInfo,
@@ -44,7 +45,8 @@ public record OriginHealth(
     Callers callers,
     long claimedBytes,
     int askedMillis,
-    boolean copying) {
+    boolean copying,
+    long scratchBytes) {
   /** Of an origin that has opened every table, and has no defect. */
   public OriginHealth(
       NodeInfo nodeInfo,
@@ -75,7 +77,8 @@ public record OriginHealth(
         Callers.NONE,
         0,
         0,
-        false);
+        false,
+        0);
   }
 
   void write(FieldWriter out) {
@@ -90,6 +93,7 @@ public record OriginHealth(
     out.uint(10, spareBytes).uint(11, cutBytes);
     out.map(20, unopened, (why, to) -> to.string(2, why)).string(21, defect);
     out.message(25, callers::write).uint(30, claimedBytes).uint(41, askedMillis).bool(42, copying);
+    out.uint(50, scratchBytes);
   }
 
   static OriginHealth read(FieldReader in) {
@@ -114,6 +118,7 @@ public record OriginHealth(
         Objects.requireNonNullElse(in.optionalMessage(25, Callers::read), Callers.NONE),
         in.uint(30),
         in.upTo(41, Integer.MAX_VALUE),
-        in.bool(42));
+        in.bool(42),
+        in.uint(50));
   }
 }

@@ -184,6 +184,12 @@ public final class Peers {
     return ofMajority(OriginHealth::spareBytes);
   }
 
+  /** The same if no reader were using the disks. */
+  public long lastingSpareBytes() {
+    return ofMajority(each ->
+        each.spareBytes() + Math.min(each.scratchBytes(), Long.MAX_VALUE - each.spareBytes()));
+  }
+
   /** What a majority has for a fresh snapshot; unbounded while no majority is heard. */
   public long cutBytes() {
     return ofMajority(OriginHealth::cutBytes);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param downMillis by how much Unix time leads {@code wallMillis}, which leaves out a lone
  *     origin's downtime
  * @param room what the table's ledger may take, under the strict rules
- * @param inDoubt whether the leader's time may lack part of an outage. No state depends on it
+ * @param inDoubt whether the leader's time may lack part of an outage
  */
 public record Entry(
     @Nullable UUID logId,

@@ -66,6 +66,18 @@ public interface ReplicatedState {
   /** Notes that Unix time has moved against the ledger's, before that entry's writes. */
   default void downtimeCounted(Context context) {}
 
+  /** Whether it has noted a doubt of the time that has not ended. */
+  default boolean doubtsTime() {
+    return false;
+  }
+
+  /**
+   * Notes that a doubt of the time begins or ends, before that entry's writes.
+   *
+   * @param stepMillis how far Unix time has moved since the entry before
+   */
+  default void timeDoubted(boolean inDoubt, long stepMillis, Context context) {}
+
   /** See {@link io.tidemark.core.source.Cursors#lastErasure}. */
   default @Nullable Long lastErasure() {
     return null;

@@ -63,6 +63,7 @@ public final class Member implements Peers.Local {
   private volatile long caughtUpMillis;
   private volatile boolean complete;
   private volatile LongSupplier claimedBytes = () -> 0;
+  private volatile LongSupplier scratchBytes = () -> 0;
   private volatile BooleanSupplier majorityHasLog = () -> false;
   private volatile Runnable onStored = () -> {};
 
@@ -163,6 +164,11 @@ public final class Member implements Peers.Local {
     claimedBytes = bytes;
   }
 
+  /** Sets where {@link OriginHealth#scratchBytes} comes from. */
+  public void reportScratch(LongSupplier bytes) {
+    scratchBytes = bytes;
+  }
+
   Set<ChunkId> intact() {
     return keeper.intact();
   }
@@ -250,7 +256,8 @@ public final class Member implements Peers.Local {
         callers.callers(),
         claimedBytes.getAsLong(),
         feed.askedMillis(),
-        feed.copyingThrough() > 0);
+        feed.copyingThrough() > 0,
+        scratchBytes.getAsLong());
   }
 
   @Override

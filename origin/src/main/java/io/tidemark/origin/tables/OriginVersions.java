@@ -6,6 +6,7 @@ import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Features;
 import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.version.ChunkId;
@@ -13,6 +14,7 @@ import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
+import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.ErasureTimes;
 import io.tidemark.origin.control.Hold;
@@ -38,6 +40,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -112,6 +115,28 @@ public record OriginVersions(
     return take(
         new Command.TakeHold(
             name, Hold.Kind.PUBLISH, position, Hold.NO_VERSION, elsewhere, lifetime.toMillis()));
+  }
+
+  @Override
+  public CompletableFuture<Hold> holdChains(
+      String name, long position, List<ChunkId> read, Duration lifetime) {
+    Hold.Kind kind =
+        state.features().contains(Features.RELEASE_5_1) ? Hold.Kind.CHAINS : Hold.Kind.PUBLISH;
+    return take(
+        new Command.TakeHold(name, kind, position, Hold.NO_VERSION, read, lifetime.toMillis()));
+  }
+
+  @Override
+  public boolean keeps(List<ChunkId> manifests) {
+    Control control = state.control();
+    Set<ChunkId> kept = control.committedManifests();
+    control.past().manifests().forEach(kept::add);
+    return kept.containsAll(manifests);
+  }
+
+  @Override
+  public long lastingSpareBytes() {
+    return peers.lastingSpareBytes();
   }
 
   private CompletableFuture<Hold> take(Command.TakeHold hold) {

@@ -36,10 +36,11 @@ final class TagSample {
     return drawn.isEmpty()
         ? TagTally.NONE
         : tally(
-            drawn,
-            base,
-            next,
-            new Tallier(time, (double) difference.rows() / drawn.size(), samples));
+                drawn,
+                base,
+                next,
+                new Tallier(time, (double) difference.rows() / drawn.size(), samples))
+            .finish();
   }
 
   private static int anyLength(Rows rows) {
@@ -68,9 +69,9 @@ final class TagSample {
     return (row.hash() & 0xFFFFFF) < share * (1 << 24);
   }
 
-  static TagTally tally(List<EncodedRow> keys, Rows base, Rows next, Tallier tallier) {
+  static Tallier tally(List<EncodedRow> keys, Rows base, Rows next, Tallier tallier) {
     keys.forEach(key -> tallier.add(key.key(), tags(base.get(key)), tags(next.get(key))));
-    return tallier.finish();
+    return tallier;
   }
 
   private static @Nullable TagCursor tags(@Nullable EncodedRow row) {

@@ -92,6 +92,10 @@ public final class TagTally {
   }
 
   public TagReport report() {
+    return report(families, estimated);
+  }
+
+  static TagReport report(Map<String, Family> families, boolean estimated) {
     var lines = new TreeMap<String, Counts>();
     families.forEach((label, family) -> {
       boolean byName = !family.crowded() && family.names().size() <= NAMES_LISTED;

@@ -237,6 +237,10 @@ public final class Tallier {
             : " until " + Instant.ofEpochSecond(tag.deadline()));
   }
 
+  Map<String, Family> families() {
+    return families;
+  }
+
   public TagTally finish() {
     families.replaceAll((_, family) -> family.trimmed());
     return new TagTally(families, weight != 1);

@@ -41,7 +41,7 @@ public record LogExport(long after, long through, boolean places, boolean writes
   /** Writes the changes as JSON Lines. */
   public void writeTo(OutputStream out, long head, BuildSite site, Job job) {
     Seam.check(Stamp.at(through), 0, head, Map.of());
-    try (var lease = LogLease.forExport(site, List.of(), job)) {
+    try (var lease = LogLease.forExport(site, after, List.of(), job)) {
       Seam.check(Stamp.at(after), lease.after(), head, Map.of());
       site.workers()
           .eachStretch(

@@ -20,6 +20,7 @@ import io.tidemark.publish.rows.Rows;
 import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** The changes and versions that have touched one key since a time, or since its last erasure. */
 public final class KeyHistory {
   private static final long MOST_BYTES = 16 << 20;
+
+  /** So much of the log is gathered, with its objects, so that few changes need spelling out. */
+  private static final long WAITING_BYTES = 8 << 20;
+
+  private static final int OBJECT_BYTES = 150;
 
   /**
    * A change, or with none a version that went live.
@@ -64,6 +70,8 @@ public final class KeyHistory {
   private ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long bytes;
   private long leftOut;
+  private final List<Logged> waiting = new ArrayList<>();
+  private long waitingBytes;
   private Rows rows = new Rows();
 
   /** It keeps the latest {@code limit} entries, and with a {@code tag} only those about it. */
@@ -101,7 +109,8 @@ public final class KeyHistory {
         noteVersion(era, before);
       }
       forEachChange(
-          key, position, times.end(index), site, job, logged -> apply(logged, era.version()));
+          key, position, times.end(index), site, job, logged -> take(logged, era.version(), job));
+      applyWaiting(era.version(), job);
       position = times.end(index);
     }
     entries =
@@ -132,6 +141,33 @@ public final class KeyHistory {
               unlike(before, after, tag),
               unlike(after, before, tag)));
     }
+  }
+
+  private void take(Logged logged, long version, Job job) {
+    waiting.add(logged);
+    waitingBytes += logged.change().size() + OBJECT_BYTES;
+    if (waitingBytes > WAITING_BYTES) {
+      applyWaiting(version, job);
+    }
+  }
+
+  /** Comparing the row before and after is the costly part, so only possible entries get it. */
+  private void applyWaiting(long version, Job job) {
+    int skipped = tag == null ? Math.max(0, waiting.size() - limit) : 0;
+    if (skipped > 0) {
+      List<Change> changes = waiting.subList(0, skipped).stream().map(Logged::change).toList();
+      rows.apply(changes);
+      leftOut += entries.size();
+      entries.clear();
+      bytes = 0;
+      changes.forEach(change -> leftOut = change.op() == Change.Op.ERASE ? 1 : leftOut + 1);
+    }
+    for (Logged logged : waiting.subList(skipped, waiting.size())) {
+      job.check();
+      apply(logged, version);
+    }
+    waiting.clear();
+    waitingBytes = 0;
   }
 
   private void apply(Logged logged, long version) {

@@ -2,6 +2,7 @@ package io.tidemark.publish.past;
 
 import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Basis;
+import io.tidemark.origin.control.DoubtedTimes;
 import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Past;
 import io.tidemark.publish.build.BuildSite;
@@ -21,14 +22,16 @@ import java.util.stream.Stream;
  *
  * @param whole whether the table had no changes before the first era, in this log or a former one
  */
-public record Times(List<Past.Era> eras, Log log, long head, long now, boolean whole) {
+public record Times(
+    List<Past.Era> eras, Log log, long head, long now, boolean whole, DoubtedTimes doubts) {
   /** Two clocks may differ by so much. */
   private static final long SLACK_SECONDS = 60;
 
   /** Blocks until this origin has applied all that was saved. */
   public static Times of(BuildSite site, LongSupplier unixMillis, Job job) {
     long head = job.await(site.versions().sync());
-    List<Past.Era> eras = site.versions().past().eras();
+    Past past = site.versions().past();
+    List<Past.Era> eras = past.eras();
     if (eras.isEmpty()) {
       throw site.versions().history().live().isEmpty()
           ? new NotAllowedException("no_version", "no table has been published yet")
@@ -47,7 +50,8 @@ public record Times(List<Past.Era> eras, Log log, long head, long now, boolean w
         site.log(),
         Math.max(head, eras.getLast().position()),
         unixMillis.getAsLong() / 1000,
-        whole);
+        whole,
+        past.doubts());
   }
 
   public long earliest() {
@@ -60,12 +64,29 @@ public record Times(List<Past.Era> eras, Log log, long head, long now, boolean w
   long checked(long time) {
     if (time < earliest()) {
       throw notKept(earliest());
-    } else if (time > now + SLACK_SECONDS) {
+    }
+    requireSure(time);
+    if (time > now + SLACK_SECONDS) {
       throw new NotAllowedException(
           "time_in_future",
           "that time has yet to come: it is %s now".formatted(Instant.ofEpochSecond(now)));
     }
     return Math.min(time, now);
+  }
+
+  /** Refuses a time by which nobody knows what had been saved. */
+  public void requireSure(long time) {
+    DoubtedTimes.Span span = doubts.at(time).orElse(null);
+    if (span != null) {
+      throw new NotAllowedException(
+          "time_in_doubt",
+          "the origins could not tell how long an outage took, so it is not known what was saved by that time. Give one before %s, or %s"
+              .formatted(
+                  Instant.ofEpochSecond(span.fromMillis() / 1000),
+                  span.isOpen()
+                      ? "end the doubt as `tidemark check` says"
+                      : "after " + Instant.ofEpochSecond(span.toMillis() / 1000)));
+    }
   }
 
   private static NotAllowedException notKept(long earliest) {

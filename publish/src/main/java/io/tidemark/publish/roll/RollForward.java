@@ -61,7 +61,13 @@ public final class RollForward implements Closeable {
     if (position > from) {
       torn = true;
       var range = new Log.Range(from, position, _ -> true);
-      site.log().read(site.workers(), job, range, records::sort, this::append);
+      site.log()
+          .read(
+              site.workers(),
+              job,
+              range,
+              records::sort,
+              sorted -> job.spill(bytesOf(sorted), () -> append(sorted)));
       through = position;
       torn = false;
     }
@@ -93,6 +99,10 @@ public final class RollForward implements Closeable {
         Math.max(DECODED * PIECE_BYTES, KeyRuns.GATHERED_BYTES + DECODED * KeyRuns.LIST_BYTES);
     long all = DECODED * spill.rawBytes() * Groups.COUNT / site.groups().size();
     return new Weight(Math.min(all, most * Partitions.COUNT), 0);
+  }
+
+  private static long bytesOf(LogRecords.Sorted sorted) {
+    return sorted.slices().stream().mapToLong(slice -> slice.length).sum();
   }
 
   private void append(LogRecords.Sorted sorted) {

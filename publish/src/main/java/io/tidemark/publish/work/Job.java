@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ public final class Job {
   private long reportedNanos = System.nanoTime();
   private final Consent consent;
   private final String sender;
+  private final @Nullable Reader reader;
+
+  /** Someone who waits for the job's answer, and the disk that it may use. */
+  private record Reader(BooleanSupplier connected, ScratchRoom.Claim scratch) {}
 
   public Job() {
     this(Consent.ASSUMED);
@@ -61,18 +66,33 @@ public final class Job {
 
   /** {@code sender} is the name that a version of this job records; or empty. */
   public Job(Consent consent, String sender) {
-    this(consent, sender, null);
+    this(consent, sender, null, null);
   }
 
-  private Job(Consent consent, String sender, @Nullable Job whole) {
+  private Job(Consent consent, String sender, @Nullable Job whole, @Nullable Reader reader) {
+    this.reader = reader;
     this.sender = sender;
     this.consent = consent;
     this.whole = whole;
   }
 
+  /** Work that ends when its caller hangs up, and spills only what its claim grants. */
+  public static Job forReader(BooleanSupplier connected, ScratchRoom.Claim scratch) {
+    return new Job(Consent.ASSUMED, "", null, new Reader(connected, scratch));
+  }
+
+  /** Runs a write of so many bytes to scratch files. A reader's is refused if there is no room. */
+  public void spill(long bytes, Runnable write) {
+    if (reader == null) {
+      write.run();
+    } else {
+      reader.scratch.write(bytes, write);
+    }
+  }
+
   /** Work that another thread leads, and that stops when this does. */
   public Job branch() {
-    return new Job(Consent.ASSUMED, sender, this);
+    return new Job(Consent.ASSUMED, sender, this, reader);
   }
 
   public String sender() {
@@ -139,6 +159,8 @@ public final class Job {
       throw new UncheckedIOException(failure.getMessage(), failure);
     } else if (cancelledFor != null) {
       throw new CancellationException(cancelledFor);
+    } else if (reader != null && !reader.connected.getAsBoolean()) {
+      throw new CancellationException("its caller has gone");
     }
   }
 

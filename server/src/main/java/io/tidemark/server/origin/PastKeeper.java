@@ -19,7 +19,7 @@ record PastKeeper(Versions versions, CommandSender proposer, boolean placed) {
       return;
     }
     VersionChain live = eras.getLast().chain();
-    boolean lacksRoom = !placed && versions.spareBytes() < SPARE_TABLES * live.bytes();
+    boolean lacksRoom = !placed && versions.lastingSpareBytes() < SPARE_TABLES * live.bytes();
     versions
         .past()
         .manifests()

@@ -51,6 +51,19 @@ class RetentionTest {
   }
 
   @Test
+  void readersOfTheLiveSnapshotLetTheLogBeforeItGo() {
+    story.refresh();
+    story.run(Duration.ofSeconds(5));
+    long position = freshSnapshot().position();
+    hold("export-1", Hold.Kind.CHAINS, position, Hold.NO_VERSION, AGED.multipliedBy(3));
+
+    story.run(AGED.multipliedBy(2));
+
+    assertThat(story.catalog().logAfter()).isEqualTo(position);
+    assertThat(story.control().isBuilding()).isFalse();
+  }
+
+  @Test
   void onlyACommitOfThisReleaseFoldsOldStamps() {
     var basis = new Basis(0, Map.of("t", 5L), 0, "");
     story.publish(new Terms("", 0, false, true, basis));

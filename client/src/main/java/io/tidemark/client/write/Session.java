@@ -1,5 +1,6 @@
 package io.tidemark.client.write;
 
+import java.util.Optional;
 import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Submission;
@@ -231,9 +232,7 @@ final class Session {
           .thenApply(Confirmation::fromBytes)
           .whenComplete((given, failure) -> {
             if (failure == null) {
-              savedSeq.accumulateAndGet(given.receipt().count() > 0 ? number : 0, Math::max);
-              usedSeq.accumulateAndGet(number, Math::max);
-              receipt.complete(given);
+              confirm(given);
             } else if (turn != null && isSkip(Failures.cause(failure))) {
               disordered = true;
               turn.thenRun(() -> attempt(call, deadlineNanos, before));
@@ -252,11 +251,56 @@ final class Session {
                   onWentBack.run();
                 }
               }
-              ended = true;
-              receipt.completeExceptionally(explain(Failures.cause(failure)));
+              fail(call, deadlineNanos, Failures.cause(failure));
+              return;
             }
             moved();
           });
+    }
+
+    private void confirm(Confirmation given) {
+      savedSeq.accumulateAndGet(given.receipt().count() > 0 ? number : 0, Math::max);
+      usedSeq.accumulateAndGet(number, Math::max);
+      receipt.complete(given);
+    }
+
+    private void fail(Call call, long deadlineNanos, Throwable failure) {
+      ended = true;
+      if (!doubtful || !(failure instanceof RefusedException refusal) || isSkip(refusal)) {
+        receipt.completeExceptionally(explain(failure));
+        moved();
+        return;
+      }
+      settle(call, deadlineNanos)
+          .whenComplete((saved, open) -> {
+            if (open != null) {
+              receipt.completeExceptionally(Carrier.refusedInDoubt(refusal));
+            } else {
+              saved.ifPresentOrElse(this::confirm, () -> receipt.completeExceptionally(refusal));
+            }
+            moved();
+          });
+    }
+
+    /**
+     * Finds out whether an unanswered try was saved. Either an empty write takes the number, so
+     * that no try ever will be, or the number is used, and the request then gets its receipt.
+     */
+    private CompletableFuture<Optional<Confirmation>> settle(Call call, long deadlineNanos) {
+      Call filler = call(new Submission(writer, number, List.of()));
+      return earlierEnded
+          .thenCompose(_ -> fillThrough(number - 1, deadlineNanos))
+          .thenCompose(_ -> carrier.send(filler, deadlineNanos, () -> {}))
+          .thenApply(_ -> {
+            usedSeq.accumulateAndGet(number, Math::max);
+            return Optional.<Confirmation>empty();
+          })
+          .exceptionallyCompose(failure ->
+              Failures.cause(failure) instanceof RefusedException used && used.code().equals(REUSED)
+                  ? carrier
+                      .send(call, deadlineNanos, () -> {})
+                      .thenApply(answer -> Optional.of(Confirmation.fromBytes(answer)))
+                  : CompletableFuture.failedFuture(failure));
     }
 
     private void attemptAfterFailedOnes(Call call, long deadlineNanos) {

@@ -1,5 +1,8 @@
 package io.tidemark.client.write;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.client.RefusedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +52,8 @@ class GivenUpWritesTest {
     itsAnswer.completeExceptionally(new UnavailableException("outage", null));
     assertThatThrownBy(pipeline.submit(List.of(OLD), 1)::join).hasMessageContaining("outage");
     pipeline.submit(List.of(NEW), 1).join();
-    origins.send(stray.join(), 0, () -> {}).join();
+    assertThatThrownBy(origins.send(stray.join(), 0, () -> {})::join)
+        .hasCauseInstanceOf(RefusedException.class);
     pipeline.close();
     assertThat(origins.finalLog()).containsExactly(NEW);
   }
@@ -65,6 +69,33 @@ class GivenUpWritesTest {
     assertThatThrownBy(first::join).hasMessageContaining("outage");
     assertThat(second.join().last()).isOne();
     pipeline.close();
+  }
+
+  @ParameterizedTest(name = "the unanswered try was saved: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRefusalAfterAnUnansweredTryIsSettled(boolean saved) {
+    Carrier frozen =
+        (call, deadline, onDoubt) -> {
+          if (!carries(call, OLD) || !stray.complete(call)) {
+            return origins.send(call, deadline, onDoubt);
+          } else if (saved) {
+            origins.send(call, deadline, onDoubt).join();
+          }
+          onDoubt.run();
+          return CompletableFuture.failedFuture(
+              RefusedException.of(409, "{\"error\": \"table_frozen\"}".getBytes(UTF_8)));
+        };
+    var pipeline = new Pipeline(frozen, 1 << 20, TIMEOUT);
+    var answer = pipeline.submit(List.of(OLD), 1);
+    if (saved) {
+      assertThat(answer.join().last()).isOne();
+    } else {
+      assertThatThrownBy(answer::join).cause().isInstanceOf(RefusedException.class);
+    }
+    origins.send(stray.join(), 0, () -> {}).exceptionally(_ -> null).join();
+    pipeline.submit(List.of(NEW), 1).join();
+    pipeline.close();
+    assertThat(origins.finalLog()).isEqualTo(saved ? List.of(OLD, NEW) : List.of(NEW));
   }
 
   @Test

@@ -33,6 +33,7 @@ final class UnreliableOrigins implements Carrier {
   private final Map<String, List<Receipt>> writers = new HashMap<>();
   private final List<Submission> strays = new ArrayList<>();
   private final List<Change> log = new ArrayList<>();
+  private final Map<String, List<List<Change>>> contents = new HashMap<>();
   private int opened;
 
   UnreliableOrigins(long seed, Set<Fault> faults) {
@@ -120,6 +121,7 @@ final class UnreliableOrigins implements Carrier {
       writers.remove(body.writer());
     }
     List<Receipt> history = writers.get(body.writer());
+    String place = body.writer() + "/" + body.seq();
     if (history == null) {
       throw refusal("writer_expired");
     } else if (body.seq() > history.size() + 1) {
@@ -128,6 +130,9 @@ final class UnreliableOrigins implements Carrier {
       throw refusal("number_too_old");
     } else if (body.seq() > history.size()) {
       history.add(save(body.parts()));
+      contents.put(place, body.parts());
+    } else if (!body.parts().equals(contents.get(place))) {
+      throw refusal("reused_number");
     }
     return history.get((int) body.seq() - 1);
   }

@@ -101,6 +101,48 @@ class ErasedBacklogTest {
     assertThat(origin.rows()).hasSize(2);
   }
 
+  /** One record for ann, a campaign and bob's erasure, and a second for the campaign alone. */
+  private void sendImpression() {
+    String charge = "'op': 'increment', 'key': 'campaign', 'name': 'cents', 'by'";
+    origin.write(
+        json(
+            """
+            {'source': 's-0', 'after': %d, 'through': %d, 'changes': [
+              {%s: 100, 'offset': %d}, {%s, 'offset': %4$d},
+              {'op': 'erase', 'key': 'bob', 'offset': %4$d}, {%3$s: 1, 'offset': %2$d}]}
+            """
+                .formatted(offset, offset + 2, charge, offset + 1, put("ann"))));
+    offset += 2;
+  }
+
+  @ParameterizedTest(name = "sent again after a restore: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRecordIsSetAsideWholeButForItsErasures(boolean restored) throws IOException {
+    send(put("bob"));
+    backUp();
+    erase("ann");
+    sendImpression();
+    if (restored) {
+      restoreWithANewList();
+      offset -= 2;
+      sendImpression();
+    }
+    assertThat(origin.rows()).containsExactly(json("{'key':'campaign','tags':{'cents':'1'}}"));
+    assertThat(origin.run("set-aside", "--json").out()).contains("Their offsets: 1\"");
+  }
+
+  @Test
+  void aRestoreKeepsTheRestOfARecordThatWasSavedBeforeTheErasure() throws IOException {
+    send(put("bob"));
+    backUp();
+    sendImpression();
+    erase("ann");
+    restoreWithANewList();
+    offset -= 2;
+    sendImpression();
+    assertThat(origin.rows()).containsExactly(json("{'key':'campaign','tags':{'cents':'101'}}"));
+  }
+
   @Test
   void soIsThatOfANewFeedAfterTheLogHasDroppedTheErasure() throws IOException {
     erase("ann");

@@ -142,12 +142,13 @@ public record Screen(
         && offset < later.getOrDefault(source, Long.MAX_VALUE);
   }
 
-  /** Whether it shows a record to be older than its key's erasure. */
+  /** Whether it shows a record to have been saved before its key's erasure. */
   boolean proves(KeyHash key, String source, long offset) {
     Map<String, Long> later = keys.getOrDefault(key, Map.of());
     Long doubt = later.get(doubtOf(source));
     return dated
         && covers(key, source, offset)
+        && offset < later.getOrDefault(leftOutOf(source), Long.MAX_VALUE)
         && (doubt == null || later.getOrDefault(source, Long.MAX_VALUE) < doubt);
   }
 

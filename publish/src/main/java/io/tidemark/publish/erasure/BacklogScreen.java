@@ -27,8 +27,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * Keeps a continuous feed's backlog from bringing back a row that was erased while it waited. Such
- * a change may be older than the erasure, so it is set aside if it has a source, and a followed
- * file's is refused. Safe on any thread.
+ * a change may be older than the erasure, so its whole record is set aside if it has a source, and
+ * a followed file's is refused. Safe on any thread.
  */
 public final class BacklogScreen {
   static final String WHEN = "while this file had lines that were not saved";
@@ -170,7 +170,8 @@ public final class BacklogScreen {
         }
         changes.set(i, Withholding.nothing(change));
       }
-      parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));
+      var screened = new Write(changes, write.source(), write.offsets(), write.gap());
+      parts.add(Withholding.without(screened, write, doubtful));
     }
     IdempotencyKey claim =
         save.claim() instanceof IdempotencyKey.Offsets offsets

@@ -283,7 +283,8 @@ public final class Withholder {
           changes.add(erases ? Change.delete(change.key()) : Withholding.nothing(change));
         }
       }
-      parts.add(new Write(changes, write.source(), write.offsets(), write.gap()));
+      var screened = new Write(changes, write.source(), write.offsets(), write.gap());
+      parts.add(Withholding.without(screened, write, doubtful));
     }
     // A hash cannot be looked for in a record that is set aside again, so none keeps its copy.
     IdempotencyKey claim =

@@ -1,5 +1,7 @@
 package io.tidemark.publish.erasure;
 
+import java.util.Set;
+import io.tidemark.core.Write;
 import io.tidemark.core.Change;
 import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.FeedNotes;
@@ -33,6 +35,22 @@ final class Withholding {
     return Change.removeTags(change.key(), List.of());
   }
 
+  /**
+   * With nothing left of the records at these offsets, but for their erasures.
+   *
+   * @param sent the same write before it was screened, which may have made an erasure a deletion
+   */
+  static Write without(Write write, Write sent, Set<Long> records) {
+    var changes = new ArrayList<>(write.changes());
+    for (int i = 0; i < write.offsets().size(); i++) {
+      if (records.contains(write.offsets().get(i))
+          && sent.changes().get(i).op() != Change.Op.ERASE) {
+        changes.set(i, nothing(changes.get(i)));
+      }
+    }
+    return new Write(changes, write.source(), write.offsets(), write.gap(), write.writer());
+  }
+
   /** Each entry lists its offsets, as an entry for each would crowd out other records' copies. */
   private static Unusable undated(List<Long> offsets) {
     var listed = new StringJoiner(", ");
@@ -43,7 +61,7 @@ final class Withholding {
       listed.add(offsets.get(first) + (last == first ? "" : "-" + offsets.get(last)));
     }
     String message =
-        "changes to an erased key were left out, as it is not known whether they are older than its erasure. Read them from their feed, send any newer ones to it again, and dismiss this. Their offsets: "
+        "records that change an erased key were left out, all but their erasures, as it is not known whether they are older than that key's erasure. Read them from their feed, send any newer ones to it again, and dismiss this. Their offsets: "
             + listed;
     return new Unusable(
         offsets.getFirst(),

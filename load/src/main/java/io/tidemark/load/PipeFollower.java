@@ -1,13 +1,18 @@
 package io.tidemark.load;
 
 import io.tidemark.api.write.Bookmark;
+import io.tidemark.api.write.Erased;
 import io.tidemark.client.UnavailableException;
-import io.tidemark.client.Writer;
+import io.tidemark.client.write.Carrier;
+import io.tidemark.client.write.Pipeline;
+import io.tidemark.core.Change;
 import io.tidemark.formats.FormatException;
 import io.tidemark.transfer.Failure;
+import java.io.Closeable;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
@@ -19,9 +24,19 @@ public final class PipeFollower {
   private PipeFollower() {}
 
   /** Saves every line, and records nothing. Returns what was saved. */
-  public static Sender follow(InputStream in, Writer writer) throws IOException {
-    var sender = new Sender((changes, _) -> () -> writer.write(changes).join(), false, "");
-    read(in, sender, sender::add);
+  public static Sender follow(InputStream in, Carrier carrier, Duration timeout, Erased erased)
+      throws IOException {
+    var pipeline = new Pipeline(carrier, Sender.PIECE_BYTES, timeout, erased);
+    var sender =
+        new Sender(
+            (changes, _) ->
+                () ->
+                    pipeline.submit(changes, changes.stream().mapToLong(Change::size).sum()).join(),
+            false,
+            "");
+    try (Closeable _ = pipeline::close) {
+      read(in, sender, sender::add);
+    }
     return sender;
   }
 

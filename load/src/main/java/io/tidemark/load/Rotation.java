@@ -101,7 +101,7 @@ final class Rotation {
     TrackedFile current = files.getLast();
     boolean rotated;
     if (live != null && scan.isLive(current)) {
-      rotated = wasRefilled(live);
+      rotated = wasRefilled(live) || wasRewritten(live, horizonMillis);
     } else if (live == null && scan.isWatched() && accepted.isEmpty() && !current.isMissing()) {
       rotated = false; // The rotation is still under way.
     } else if (current.file() != null) {
@@ -339,6 +339,20 @@ final class Rotation {
       }
     }
     return false;
+  }
+
+  /** A file that has changed and not grown may have been emptied, and given the same lines. */
+  private boolean wasRewritten(LogFile self, long horizonMillis)
+      throws IOException, AmbiguousRotation {
+    if (pending != null
+        || saved.offset() == 0
+        || self.size() != saved.offset()
+        || self.modifiedMillis() <= saved.modifiedMillis()) {
+      return false;
+    }
+    harmlessCopies(horizonMillis); // A copy in a subfolder makes a better question.
+    files.set(files.size() - 1, new TrackedFile(saved, null, null));
+    return ask("it has been touched or refilled, as its time has changed and it has not grown");
   }
 
   /** Whether a file that cannot be read is known to be no copy from before a truncation. */

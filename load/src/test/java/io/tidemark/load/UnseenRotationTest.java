@@ -248,4 +248,31 @@ class UnseenRotationTest extends FeedStory {
     Files.writeString(feed, Files.readString(feed).replace('\n', '\r'));
     assertAsks("line 1", "carriage return");
   }
+
+  @ParameterizedTest(name = "restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsRefilledWithTheSavedBytesIsAQuestion(boolean restarted) throws IOException {
+    append(feed, "a", "a");
+    follow();
+    if (restarted) {
+      stop();
+    }
+    Files.write(feed, new byte[0]);
+    append(feed, "a", "a");
+    assertAsks("has not grown", "--resume", "--again");
+    answer(Choice.AGAIN);
+    append(feed, "b");
+    assertAllSavedOnce();
+  }
+
+  @Test
+  void oneThatWasOnlyTouchedGoesOnAfterOneAnswer() throws IOException {
+    append(feed, "a", "b");
+    follow();
+    stop();
+    stamp(feed);
+    assertAllSavedOnceAfterOneAnswer();
+    append(feed, "c");
+    assertAllSavedOnce();
+  }
 }

@@ -174,8 +174,8 @@ public final class WriteCommand extends TablesAction {
     } else {
       progress(
           "a pipe cannot be resumed without --name; `write --follow FILE` goes on where it stopped");
-      try (Writer writer = writer(cluster.table())) {
-        report(PipeFollower.follow(in, writer), true);
+      try (Origins origins = cluster.connect()) {
+        report(PipeFollower.follow(in, sender(origins), timeout(), erased), true);
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.tidemark.client.write;
 
-import java.util.Optional;
 import io.tidemark.api.write.Confirmation;
 import io.tidemark.api.write.Erased;
 import io.tidemark.api.write.Submission;
@@ -10,6 +9,7 @@ import io.tidemark.core.Failures;
 import io.tidemark.core.codec.Decoder;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;

@@ -1,8 +1,7 @@
 package io.tidemark.publish.erasure;
 
-import java.util.Set;
-import io.tidemark.core.Write;
 import io.tidemark.core.Change;
+import io.tidemark.core.Write;
 import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.FeedNotes;
 import io.tidemark.origin.ledger.IdempotencyKey;
@@ -11,6 +10,7 @@ import io.tidemark.origin.ledger.Proposal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;

@@ -1,6 +1,7 @@
 package io.tidemark.publish;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
@@ -19,7 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,10 +114,7 @@ record LaterVersionsCheck(
       return List.of();
     }
     Input input = input();
-    List<Published> sinceCut =
-        input != null && canKeep(input)
-            ? history.buildsSince(input.version).orElseThrow()
-            : List.of();
+    List<Published> sinceCut = input != null && canKeep(input) ? lackedBy(input) : List.of();
     // A warehouse has none of their changes, whenever the job took its cut.
     List<Published> sinceOffsets = request.offsets() == null ? List.of() : unseen();
     return Stream.concat(sinceCut.stream(), sinceOffsets.stream())
@@ -263,11 +261,8 @@ record LaterVersionsCheck(
     if (canKeep(input)) {
       return;
     }
-    List<Published> later = history.buildsSince(input.version).orElse(null);
     boolean replaces = !input.read || isPutBack(basis, input.version);
-    if (later == null && replaces) {
-      return;
-    } else if (later == null) {
+    if (isRolledBack(input) && !replaces) {
       throw refusal(
           "version %d, which has since been rolled back, and would bring its rows back"
               .formatted(input.version));
@@ -275,7 +270,7 @@ record LaterVersionsCheck(
     // Another run from the same cut is there to be replaced.
     String undone =
         numbers(
-            later.stream()
+            lackedBy(input).stream()
                 .filter(build ->
                     (mayBeChangedOnly(build) && !isRunOf(basis, build))
                         || !(replaces || hasOwnStamp(build.terms().basis()))));
@@ -285,12 +280,25 @@ record LaterVersionsCheck(
   }
 
   private boolean canKeep(Input input) {
-    List<Published> later = history.buildsSince(input.version).orElse(List.of());
-    return input.hold != null && !later.isEmpty() && later.stream().allMatch(this::hasEdits);
+    List<Published> later = lackedBy(input);
+    return input.hold != null
+        && !(input.read && isRolledBack(input))
+        && !later.isEmpty()
+        && later.stream().allMatch(this::hasEdits);
+  }
+
+  private boolean isRolledBack(Input input) {
+    return history.buildsSince(input.version).isEmpty();
+  }
+
+  /** The builds that led to the newest version and not to this one, newest first. */
+  private List<Published> lackedBy(Input input) {
+    Set<Long> own =
+        history.ancestry(input.version).stream().map(Published::number).collect(toSet());
+    return ancestry().stream().filter(build -> !own.contains(build.number())).toList();
   }
 
   private @Nullable Input input() {
-
     String name = request.cut();
     // A position of 0 is what a stamp has by default.
     List<Input> held =
@@ -313,9 +321,7 @@ record LaterVersionsCheck(
   /** Beside offsets, one position may stand for the direct writes night after night. */
   private boolean isOnlyPosition(Input input) {
     boolean mayBeSource =
-        input.read
-            && (input.hold != null
-                || (request.cut() != null && history.buildsSince(input.version).isEmpty()));
+        input.read && (input.hold != null || (request.cut() != null && isRolledBack(input)));
     return request.offsets() != null && !mayBeSource && !canKeep(input);
   }
 
@@ -329,14 +335,17 @@ record LaterVersionsCheck(
 
   /** An export may give a later version than the cut's, which its mark then holds. */
   private Input input(Hold cut) {
-    Optional<Hold> mark = holds.stream().filter(hold -> hold.marksAsRead(cut)).findAny();
-    Hold hold = mark.filter(read -> read.version() != Hold.NO_VERSION).orElse(cut);
-    return new Input(hold.version(), hold, mark.isPresent());
+    Hold hold = Tenures.asRead(cut, holds);
+    return new Input(hold.version(), hold, holds.stream().anyMatch(mark -> mark.marksAsRead(cut)));
   }
 
-  /** Of a cut that has ended, only its point or position tells which versions came after it. */
+  /** The job of an ended cut that is not known has read the oldest version that it could have. */
   private @Nullable Input ended() {
     long at = request.at();
+    OptionalLong known = tenures.versionRead(request.cut(), at, holds);
+    if (known.isPresent()) {
+      return new Input(known.getAsLong(), null, true);
+    }
     String point = request.cut() == null ? null : request.point();
     Published newest =
         history.all().reversed().stream()
@@ -351,9 +360,9 @@ record LaterVersionsCheck(
     if (newest == null) {
       return null;
     }
-    // It may not have been live yet. Positions show that only if a change came between.
+    // It may not have been live yet. A typed position is also judged by the builds that it passed.
     long version =
-        begunAt(newest) < at
+        point != null || begunAt(newest) < at
             ? Math.min(newest.number(), tenures.oldestAt(at).orElse(Long.MAX_VALUE))
             : newest.number();
     return new Input(
@@ -381,8 +390,11 @@ record LaterVersionsCheck(
         && old.files().equals(basis.files());
   }
 
+  /** Two cuts of an idle table have one position, so their names must agree too. */
   private boolean hasOwnStamp(@Nullable Basis other) {
-    return other != null && other.hasStamp(request.at(), request.offsets());
+    return other != null
+        && other.hasStamp(request.at(), request.offsets())
+        && (request.cut() == null || other.cut() == null || request.cut().equals(other.cut()));
   }
 
   private static NotAllowedException refusal(String harm) {

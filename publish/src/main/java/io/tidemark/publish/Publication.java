@@ -3,6 +3,7 @@ package io.tidemark.publish;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
+import io.tidemark.core.Features;
 import io.tidemark.core.Restriction;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Basis;
@@ -144,7 +145,10 @@ public final class Publication implements AutoCloseable {
             null,
             uploads.size() == 1
                 ? List.of()
-                : uploads.stream().map(each -> each.digest().low()).toList());
+                : uploads.stream().map(each -> each.digest().low()).toList(),
+            site.catalog().features().contains(Features.RELEASE_5_1)
+                ? Objects.requireNonNullElse(request.cut(), "")
+                : null);
     VersionHistory history = site.versions().history();
 
     LaterVersionsCheck lineage = lineage(seam, history);

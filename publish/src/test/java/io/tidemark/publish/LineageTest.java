@@ -1,17 +1,18 @@
 package io.tidemark.publish;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.core.Change;
+import io.tidemark.core.Features;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.core.source.Holders;
 import io.tidemark.core.source.SourcePast;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other versions are published between a nightly job's cut and its publish. */
 class LineageTest {
@@ -409,6 +410,7 @@ class LineageTest {
 
   @Test
   void withoutItsEarlierStateOnlyABuildThatLeavesItOutIsRefused() throws IOException {
+    origin.features = List.of(Features.RELEASE_5);
     var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
     Model nightly = idleHourly();
     nightly.rows().values().forEach(row -> row.put("v", "" + random.nextLong()));
@@ -420,18 +422,65 @@ class LineageTest {
         .hasMessageContainingAll("the row \"u1\"", "version 2");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "nothing records that the first night left the row out too",
-      withExceptions = AssertionError.class)
-  void butNotIfEveryNightLeftItOut() throws IOException {
+  @ParameterizedTest(name = "the first night gives the row: {0}")
+  @ValueSource(booleans = {false, true})
+  void butNotIfTheEditsHaveItWhole(boolean gives) throws IOException {
     var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
     Model nightly = idleHourly();
-    nightly.rows().remove("u1");
+    nightly.rows().keySet().removeIf(key -> !gives && key.equals("u1"));
     nightly.rows().values().forEach(row -> row.put("v", "" + random.nextLong()));
     origin.publish(nightly, request);
+    count();
     origin.lost = origin.history().get(2).orElseThrow().chain().snapshot().manifest()::equals;
-    assertThatCode(() -> origin.publish(nightly, request)).doesNotThrowAnyException();
+    nightly.rows().remove("u1");
+    origin.publish(nightly, request);
+    nightly.row("u1").putAll(table.row("u1"));
+    assertThat(origin.table(4).digest()).isEqualTo(nightly.digest());
+  }
+
+  @Test
+  void aJobThatReadNothingKeepsAnHourlyBuildWhichFollowedARollback() throws IOException {
+    hourly(model -> model.row("u3").put("v", "bad"));
+    long at = cut().position();
+    table.row("u3").put("v", "tonight");
+    Model nightly = table.copy();
+    rollBack(1);
+    hourly(model -> model.rows().remove("u2"));
+    origin.publish(nightly, fromCut("cut", at));
+    assertThat(origin.table(5).digest()).isEqualTo(table.digest());
+  }
+
+  @Test
+  void aWholeBuildFromAnotherCutAtTheSamePositionIsNoRerun() throws IOException {
+    long at = read(cut());
+    Model nightly = table.copy();
+    origin.hold("fix", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();
+    table.rows().remove("u2");
+    origin.publish(table, fromCut("fix", at));
+    assertThatThrownBy(() -> origin.publish(nightly, fromCut("cut", at)))
+        .hasMessageContaining("would undo version 2");
+  }
+
+  @Test
+  void anEndedCutOfAnIdleTableIsJudgedByItsOwnVersionOrElseTheOldest() throws IOException {
+    long at = origin.log.head();
+    Model nightly = idleHourly();
+    origin.tenures =
+        new Tenures(
+            new TreeMap<>(Map.of(1L, at, 2L, at)),
+            List.of(new Tenures.EndedCut("before", at, 1), new Tenures.EndedCut("after", at, 2)));
+    for (String cut : List.of("before", "forgotten")) {
+      assertThatThrownBy(() -> origin.publish(nightly, fromCut(cut, at)))
+          .hasMessageContaining("would undo version 2");
+    }
+    origin.publish(table, fromCut("after", at));
+  }
+
+  private PublishRequest fromCut(String name, long at) {
+    return PublishRequest.builder(at, List.of("line"))
+        .cut(name)
+        .point(origin.site.sources().history().head().toString())
+        .build();
   }
 
   @Test

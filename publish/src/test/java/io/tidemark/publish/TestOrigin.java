@@ -94,6 +94,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   long nowMillis;
   Past past = Past.NONE;
 
+  List<String> features = List.of(Features.RELEASE_5, Features.RELEASE_5_1);
+  Tenures tenures = Tenures.NONE;
+
   long spareBytes = Long.MAX_VALUE;
   Predicate<ChunkId> lost = _ -> false;
 
@@ -297,7 +300,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   @Override
   public Catalog catalog() {
     return new Catalog(logId, 1, List.of(), List.of(), published.size(), null, log.after, 0)
-        .withFeatures(List.of(Features.RELEASE_5));
+        .withFeatures(features);
   }
 
   @Override
@@ -424,7 +427,7 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
 
   @Override
   public Tenures tenures() {
-    return Tenures.NONE;
+    return tenures;
   }
 
   @Override

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param keptFrom the oldest of those
  * @param edits which rows and tags a build of changed rows changed; null once that is let go
  * @param uploads half of the digest of each command's rows, if several uploaded it
+ * @param cut the name of the cut that its stamp gave, or empty if that gave none. Null before
+ *     {@code release-5-1}
  */
 public record Basis(
     long at,
@@ -37,7 +39,8 @@ public record Basis(
     long kept,
     long keptFrom,
     @Nullable Transfer edits,
-    List<Long> uploads) {
+    List<Long> uploads,
+    @Nullable String cut) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
 
@@ -58,15 +61,17 @@ public record Basis(
       long kept,
       long keptFrom,
       @Nullable Transfer edits) {
-    this(at, offsets, first, files, parts, counted, kept, keptFrom, edits, List.of());
+    this(at, offsets, first, files, parts, counted, kept, keptFrom, edits, List.of(), null);
   }
 
   public Basis keeping(long oldest, long newest) {
-    return new Basis(at, offsets, first, files, parts, counted, newest, oldest, edits, uploads);
+    return new Basis(
+        at, offsets, first, files, parts, counted, newest, oldest, edits, uploads, cut);
   }
 
   Basis withEdits(@Nullable Transfer other) {
-    return new Basis(at, offsets, first, files, parts, counted, kept, keptFrom, other, uploads);
+    return new Basis(
+        at, offsets, first, files, parts, counted, kept, keptFrom, other, uploads, cut);
   }
 
   /** Whether it is known to be a job's whole table. Neither a copy nor release 0.4.0 tells. */
@@ -99,7 +104,7 @@ public record Basis(
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits, uploads);
+    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits, uploads, cut);
   }
 
   private static long hash(Map<String, Long> offsets) {
@@ -117,6 +122,7 @@ public record Basis(
     out.uint(3, first).string(4, files).uint(5, parts).uint(6, kept);
     out.message(7, edits, Transfer::write).bool(8, counted).uint(9, keptFrom);
     out.values(10, uploads, (half, to) -> to.i64(half));
+    out.message(11, cut, (name, to) -> to.string(1, name));
   }
 
   static Basis read(FieldReader in) {
@@ -130,7 +136,8 @@ public record Basis(
         in.uint(6),
         in.uint(9),
         in.optionalMessage(7, Transfer::read),
-        in.values(10, Decoder::i64));
+        in.values(10, Decoder::i64),
+        in.optionalMessage(11, named -> named.string(1)));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

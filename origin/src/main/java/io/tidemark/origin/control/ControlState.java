@@ -151,7 +151,8 @@ public final class ControlState implements ReplicatedState {
           control.catalog(context.logId(), commands, context.history()).with(features, policy);
     }
     logChanges(before.control(), control, context.head());
-    Tenures tenures = before.tenures().apply(before.control(), control, context.head());
+    boolean notesCuts = features.contains(Features.RELEASE_5_1);
+    Tenures tenures = before.tenures().apply(before.control(), control, context.head(), notesCuts);
     publish(new Applied(commands, control, tickets, tenures, catalog));
     return answer.toBytes();
   }

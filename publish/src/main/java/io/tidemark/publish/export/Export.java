@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** A version's exact state at a position: one of its chains, rolled forward. */
@@ -39,11 +40,17 @@ public record Export(long version, VersionChain chain, long position) {
 
   private static final Duration POLL = Duration.ofMillis(500);
 
+  public static Export at(long position, long head, Versions versions) {
+    return at(position, head, null, versions);
+  }
+
   /**
    * Finds a chain that ends at or before the position: the live version's if there is one, and
    * otherwise that of the version which was live when this very position was cut.
+   *
+   * @param cut the name of the one that is meant; null for any
    */
-  public static Export at(long position, long head, Versions versions) {
+  public static Export at(long position, long head, @Nullable String cut, Versions versions) {
     Seam.check(Stamp.at(position), 0, head, Map.of());
     Published live =
         versions
@@ -53,7 +60,7 @@ public record Export(long version, VersionChain chain, long position) {
                 new NotAllowedException(
                     "no_version",
                     "no version is live yet, so there are no rows: `tidemark log` has the changes"));
-    return find(position, versions)
+    return find(position, cut, versions)
         .orElseThrow(() ->
             new NotAllowedException(
                 "state_gone",
@@ -61,8 +68,12 @@ public record Export(long version, VersionChain chain, long position) {
                     .formatted(position, live.number())));
   }
 
-  /** As {@link #at}, but empty where that refuses. */
+  /** As {@link #at} for any cut, but empty where that refuses. */
   public static Optional<Export> find(long position, VersionView versions) {
+    return find(position, null, versions);
+  }
+
+  private static Optional<Export> find(long position, @Nullable String cut, VersionView versions) {
     Published live = versions.history().live().orElse(null);
     if (live == null) {
       return Optional.empty();
@@ -72,7 +83,10 @@ public record Export(long version, VersionChain chain, long position) {
       found.add(new Export(live.number(), live.chain(), position));
     }
     for (Hold hold : versions.holds()) {
-      boolean cutHere = hold.kind() == Hold.Kind.CUT && hold.position() == position;
+      boolean cutHere =
+          hold.kind() == Hold.Kind.CUT
+              && hold.position() == position
+              && (cut == null || cut.equals(hold.name()));
       if (hold.chain() != null && (cutHere || hold.version() == live.number())) {
         found.add(new Export(hold.version(), hold.chain(), position));
       }

@@ -1,9 +1,11 @@
 package io.tidemark.publish.merge;
 
+import io.tidemark.core.Features;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.codec.Encoder;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.ChunkOutput;
 import io.tidemark.publish.build.ErasedRows;
 import io.tidemark.publish.build.RowSite;
@@ -14,6 +16,7 @@ import io.tidemark.publish.rows.Keys;
 import io.tidemark.publish.rows.Rows;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -27,16 +30,24 @@ import org.jspecify.annotations.Nullable;
  * Records what a build of changed rows does to its base, for {@link LaterBuilds}. The record has a
  * delta's form: a tombstone for each row that is deleted, and for each other row that changes, the
  * names of the tags that are set or removed. Each has a value that says which, and one that is set
- * has its deadline. Release 0.4.1 writes and reads only the names. Safe on any thread.
+ * has its deadline. Release 0.4.1 writes and reads only the names.
+ *
+ * <p>Since {@code release-5-1} an entry of the kind {@code EDIT} may follow, which is no edit. It
+ * has the whole row as the new version does at the record's position. Safe on any thread.
  */
 public final class BuildEdits {
   private static final byte[] REMOVED = {'-'};
   private static final byte[] SET = {'+'};
 
+  /** As the names that a whole row's entry removes, it says that there is no such row. */
+  private static final byte[] ABSENT =
+      new Tags.Builder().put(REMOVED, new byte[0]).build().encoded();
+
   private final ChunkOutput output;
   private final LiveTable live;
   private final ErasedRows erased;
   private final boolean expiring;
+  private final boolean withRows;
 
   /** The remainders of partitions that have overtaken an earlier one. */
   private final Map<Integer, RowChunk> waiting = new HashMap<>();
@@ -47,8 +58,29 @@ public final class BuildEdits {
     this.erased = erased;
     this.expiring = expiring;
     this.live = live;
+    withRows = site.catalog().features().contains(Features.RELEASE_5_1) && mayNeedRows(site);
     output = new ChunkOutput(site, true);
     unjoined = new ArrayDeque<>(site.partitions());
+  }
+
+  /** Only a job by offsets keeps a build that another whole build has been merged with. */
+  private static boolean mayNeedRows(RowSite site) {
+    VersionHistory history = site.versions().history();
+    return history
+        .latest()
+        .map(latest -> history.wholeBuildBehind(latest).terms().basis())
+        .filter(last -> last.offsets() == null && last.at() > 0)
+        .isEmpty();
+  }
+
+  /** Whether an entry gives a whole row, and no edit. */
+  static boolean isWholeRow(RowChunk.Cursor entry) {
+    return entry.kind() == RowChunk.Kind.EDIT;
+  }
+
+  /** Whether such an entry says that there is none. */
+  static boolean isAbsent(RowChunk.Cursor entry) {
+    return entry.removedLength() > 0;
   }
 
   static boolean isSet(Value recorded) {
@@ -88,6 +120,7 @@ public final class BuildEdits {
     ChunkOutput.ShardEntries edits =
         (shard, entries) -> {
           for (EncodedRow key : shards.get(shard)) {
+            int start = entries.length();
             if (read != null && blurred.contains(key)) {
               EncodedRow old = read.rows().at(key, read.time());
               add(entries, key, old, built.get(key), read.time(), expired);
@@ -95,6 +128,9 @@ public final class BuildEdits {
               // A deletion counts even if the log has since made the row anew.
               EncodedRow later = built.contains(key) ? next.get(key) : null;
               add(entries, key, base.at(key, time), later, time, expired);
+            }
+            if (withRows && entries.length() > start) {
+              addWholeRow(entries, key, next.get(key));
             }
           }
         };
@@ -108,6 +144,14 @@ public final class BuildEdits {
         .filter(key -> isOnlyWritten(base.at(key, time), written.get(key), expired))
         .findFirst()
         .orElse(null);
+  }
+
+  private static void addWholeRow(Encoder entries, EncodedRow key, @Nullable EncodedRow row) {
+    EncodedRow given = row == null ? EncodedRow.ofKey(key.key()) : row;
+    RowChunk.addEdit(
+        entries,
+        Arrays.copyOfRange(given.array(), given.offset(), given.offset() + given.length()),
+        row == null ? ABSENT : new byte[0]);
   }
 
   /** Whether all that the job could not have dropped as expired came with these changes. */

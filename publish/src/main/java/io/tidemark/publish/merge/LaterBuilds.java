@@ -41,11 +41,17 @@ import org.jspecify.annotations.Nullable;
 public final class LaterBuilds implements AutoCloseable {
   record Value(ByteBuffer bytes, long deadline) {}
 
+  /** A row as a build left it at a position; null if it left none. */
+  private record Left(long position, @Nullable EncodedRow row) {}
+
   /** What they did to one row. */
   private static final class Edit {
     private final Set<ByteBuffer> names = new HashSet<>();
     private boolean whole;
     private long intactIn;
+
+    /** By the last of them; null if its record does not say. */
+    private @Nullable Left left;
 
     /** Whether the job has passed all of them, so that only these tags are theirs. */
     private boolean passed = true;
@@ -132,6 +138,7 @@ public final class LaterBuilds implements AutoCloseable {
     Map<EncodedRow, Edit> edits = part.edits;
     var bare = new HashMap<EncodedRow, List<BareRows.Entry>>();
     var earlier = new HashMap<Long, Keys>();
+    var recorded = new HashMap<Long, Keys>();
     edits.forEach((key, edit) -> {
       if (!next.knows(key)) {
         return;
@@ -150,6 +157,9 @@ public final class LaterBuilds implements AutoCloseable {
         }
       } else if (edit.whole || edit.intactIn == Kept.NEWEST) {
         next.set(key, base.get(key));
+      } else if (edit.left != null) {
+        next.set(key, edit.left.row);
+        recorded.computeIfAbsent(edit.left.position, _ -> new Keys()).add(key);
       } else {
         earlier.computeIfAbsent(edit.intactIn, _ -> new Keys()).add(key);
       }
@@ -158,6 +168,12 @@ public final class LaterBuilds implements AutoCloseable {
     if (doubted != null) {
       doubts.accept(doubted);
     }
+    recorded.forEach((position, keys) -> {
+      var rows = new Rows(keys);
+      keys.all().forEach(key -> rows.set(key, next.get(key)));
+      log.apply(partition, List.of(rows), List.of(Stamp.at(position)));
+      keys.all().forEach(key -> next.set(key, rows.get(key)));
+    });
     earlier.forEach((version, keys) -> {
       Rows rows = intactRows(version, partition, keys);
       keys.all().forEach(key -> next.set(key, rows.get(key)));
@@ -176,10 +192,17 @@ public final class LaterBuilds implements AutoCloseable {
       DeltaChunk.Visitor collect =
           (entry, row) -> {
             EncodedRow key = EncodedRow.ofKey(row.key());
+            long published = build.edits().position();
+            if (BuildEdits.isWholeRow(entry)) {
+              Edit edit = edits.get(key);
+              if (edit != null && !build.passed()) {
+                edit.left = new Left(published, BuildEdits.isAbsent(entry) ? null : row);
+              }
+              return;
+            }
             boolean whole = entry.kind() == RowChunk.Kind.TOMBSTONE;
             Set<ByteBuffer> names = tags(row).keySet();
             Written written = direct.get(key);
-            long published = build.edits().position();
             if (build.passed() && (written == null || written.row > published)) {
               names = written == null ? Set.of() : written.tagsBy(published, whole ? null : names);
               whole = false;
@@ -195,6 +218,7 @@ public final class LaterBuilds implements AutoCloseable {
             edit.entries.add(new BareRows.Entry(build, record.cutTime, recorded, names));
             if (!build.passed()) {
               edit.passed = false;
+              edit.left = null;
               edit.intactIn = Math.max(edit.intactIn, build.intactIn());
             }
           };

@@ -314,7 +314,7 @@ public final class Retrace implements Closeable {
         chunk.forEach(
             partition,
             (entry, row) -> {
-              if (keys.contains(row)) {
+              if (keys.contains(row) && !BuildEdits.isWholeRow(entry)) {
                 edited
                     .computeIfAbsent(row, _ -> new Shadow.Touched())
                     .add(entry.kind() == RowChunk.Kind.TOMBSTONE, row.tags());

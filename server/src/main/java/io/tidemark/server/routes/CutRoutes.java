@@ -9,6 +9,7 @@ import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.Tenures;
 import io.tidemark.publish.build.BuildSite;
 import java.time.Duration;
 import java.time.Instant;
@@ -74,10 +75,11 @@ public record CutRoutes(BuildSite site) {
   }
 
   /**
-   * Records that the cuts at a position were read, which a later publish's stamp is checked by. An
-   * export that no mark accounts for gets a further one.
+   * Records that a cut was read, which a later publish's stamp is checked by. Its first mark gives
+   * the version that its job has, and any other version that is exported gets a further one.
    *
-   * @param named the cut that the reader means, if it says
+   * @param named null if the reader does not say which cut it means. It may then be any job's
+   *     there, or none's, so it gives none of them a later version than its own
    */
   void markRead(long position, long version, @Nullable String named) {
     List<Hold> holds = site.versions().holds();
@@ -86,27 +88,28 @@ public record CutRoutes(BuildSite site) {
         site.versions().history().get(version).filter(known -> known.chain() != null).isPresent()
             ? version
             : Hold.NO_VERSION;
-    List<Hold> cuts =
+    List<Hold> meant =
         holds.stream()
             .filter(cut -> cut.kind() == Hold.Kind.CUT && cut.position() == position)
+            .filter(cut -> named == null || cut.name().equals(named))
             .toList();
-    List<Hold> meant =
-        cuts.stream().filter(cut -> named == null || cut.name().equals(named)).toList();
-    boolean reread = kept != Hold.NO_VERSION;
-    for (Hold cut : cuts) {
-      Hold mark = holds.stream().filter(hold -> hold.marksAsRead(cut)).findAny().orElse(null);
-      // The mark names the version that was exported first.
-      if (mark != null && mark.version() == Hold.NO_VERSION && kept != Hold.NO_VERSION) {
-        ControlAnswers.await(site.versions().release(mark.name()));
-        mark = null;
+    for (Hold cut : meant) {
+      boolean marked = holds.stream().anyMatch(hold -> hold.marksAsRead(cut));
+      long read = Tenures.asRead(cut, holds).version();
+      // A cut from before the first table has no version of its own to go by.
+      if (marked && read == Hold.NO_VERSION && kept != Hold.NO_VERSION) {
+        ControlAnswers.await(site.versions().release(cut.readMark()));
+        marked = false;
       }
-      if (mark == null) {
+      if (!marked && (named != null || read == Hold.NO_VERSION)) {
         mark(cut, cut.readMark(), kept);
+        continue;
+      } else if (!marked) {
+        mark(cut, cut.readMark(), Hold.NO_VERSION);
       }
-      reread &= !meant.contains(cut) || (mark != null && mark.version() != kept);
-    }
-    if (reread) {
-      meant.forEach(cut -> mark(cut, cut.rereadMark(kept), kept));
+      if (kept != Hold.NO_VERSION && kept != read) {
+        mark(cut, cut.rereadMark(kept), kept);
+      }
     }
   }
 

@@ -86,7 +86,7 @@ public final class ExportRoutes {
     try {
       long head = ControlAnswers.await(site.versions().sync());
       read(request, position, head);
-      Export export = Export.at(position, head, site.versions());
+      Export export = Export.at(position, head, request.query("cut"), site.versions());
       markRead(request, position, export.version());
       return stream(request, (out, job) -> export.writeTo(out, site, job))
           .withHeader("Tidemark-Version", Long.toString(export.version()));

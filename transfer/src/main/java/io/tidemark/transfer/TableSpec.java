@@ -129,8 +129,8 @@ public record TableSpec(
     List<Restriction> lacked =
         restrictions.stream().filter(each -> own.stream().noneMatch(each::hasTargetOf)).toList();
     if (!lacked.isEmpty()) {
-      // The former cluster could not have had them without these.
-      Seeding.inherit(table, Features.supported());
+      // The former cluster could not have had them without it.
+      Seeding.inherit(table, List.of(Features.RELEASE_5));
       Ticket.once(
           table,
           Call.post(WriterList.RESTRICTIONS_PATH + "/copy")

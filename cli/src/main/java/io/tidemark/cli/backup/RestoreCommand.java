@@ -295,8 +295,8 @@ public final class RestoreCommand extends TablesAction {
   private void place(TableName name) throws IOException {
     try (Origins origins = cluster.connectToCluster();
         Origins table = cluster.connect(name)) {
-      // The former cluster could not have placed it without these.
-      Seeding.inherit(table, Features.supported());
+      // The former cluster could not have placed it without it.
+      Seeding.inherit(table, List.of(Features.RELEASE_5));
       TableSpec.place(
           origins, name, () -> progress("as in the backup, table servers are to hold " + name));
     } catch (RefusedException e) {

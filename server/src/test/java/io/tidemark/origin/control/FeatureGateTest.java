@@ -86,7 +86,10 @@ class FeatureGateTest {
 
     its.isUnusedWhile(() -> true);
     assertThat(its.imminent()).contains(Features.RELEASE_5);
-    assertThat(its.due()).containsExactly(new Command.EnableFeature(Features.RELEASE_5));
+    assertThat(its.due())
+        .containsExactly(
+            new Command.EnableFeature(Features.RELEASE_5),
+            new Command.EnableFeature(Features.RELEASE_5_1));
 
     its.standsByWhile(() -> true);
     assertThat(its.imminent()).isEmpty();

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class StandbyFeaturesTest extends TableStory {
   private static final String OLD_ORIGINS = "";
-  private static final String WAITING = 
+  private static final String WAITING =
       ", {'name': 'release-5', 'lacked_by': [%1$s]}, {'name': 'release-5-1', 'lacked_by': [%1$s]}";
 
   @Test

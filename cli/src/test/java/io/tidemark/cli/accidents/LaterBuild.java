@@ -121,9 +121,9 @@ final class LaterBuild {
     insert(
         "core",
         "Features",
-        "SUPPORTED = ",
+        "SUPPORTED =\\s",
         "java.util.stream.Stream.concat(java.util.stream.Stream.of(\"" + FEATURE + "\"), ");
-    insert("core", "Features", "SUPPORTED = [^;]*", ".stream()).map(String::valueOf).toList()");
+    insert("core", "Features", "SUPPORTED =[^;]*", ".stream()).map(String::valueOf).toList()");
     insert(
         "origin",
         "control/Command",

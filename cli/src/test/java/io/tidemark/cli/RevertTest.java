@@ -1,10 +1,18 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.publish.RevertReport;
+import io.tidemark.api.write.BookmarkedWrite;
+import io.tidemark.api.write.Erased;
+import io.tidemark.client.http.Call;
+import io.tidemark.client.http.Origins;
 import io.tidemark.core.Change;
+import io.tidemark.core.TableName;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -83,6 +91,63 @@ class RevertTest extends TableStory {
             run("revert", "--table", "spend", "--writer", "(no name)", "--since", "1h", "--dry-run")
                 .out())
         .contains("1 rows differ");
+  }
+
+  @Test
+  void theReportOfAnOriginOfTheReleaseBeforeIsPublished() {
+    String report = "{\"changes\": 20, \"rows\": 20}";
+    assertThat(Replies.as(RevertReport.class, Replies.tree(report.getBytes(UTF_8))).needsVersion())
+        .isTrue();
+  }
+
+  @Test
+  void aNameThatMatchesNoChangeFails() throws IOException {
+    create("spend");
+    write("etl", "{'op': 'delete', 'key': 'k'}");
+    var revert = origin.run("revert", "--table", "spend", "--writer", "elt", "--since", "1h");
+    assertThat(revert.code()).isOne();
+    assertThat(revert.out()).contains("no change of 'elt'");
+  }
+
+  private void post(Call call) {
+    try (var origins = new Origins(List.of(origin.url()), null)) {
+      origins.table(new TableName("spend")).call(call);
+    }
+  }
+
+  private void post(String path, String json) {
+    post(Call.post(path).json(json.replace('\'', '"').getBytes(UTF_8)));
+  }
+
+  @Test
+  void aFeedsNameCoversASourceThatWasRetired() {
+    create("spend");
+    post("/v1/feeds/proof", "{'feed': 'tags', 'ends': {'tags-0': -1, 'tags-1': -1}}");
+    post(
+        "/v1/changes",
+        "{'source': 'tags-1', 'after': -1, 'through': 0, 'changes': [{'op': 'delete', 'key': 'k', 'offset': 0}]}");
+    run("sources", "retire", "tags-1", "--table", "spend");
+
+    run("revert", "--table", "spend", "--writer", "tags", "--since", "1h", "--wait");
+    assertThat(tags()).isEqualTo("{'v':'spend'}");
+  }
+
+  @Test
+  void aFollowedFileIsRevertedByItsFeedsName() {
+    create("spend");
+    var line =
+        new BookmarkedWrite(
+            "follow/00001b09da4b",
+            1,
+            BookmarkedWrite.Follows.of(null),
+            "place",
+            1,
+            Erased.ASK,
+            List.of(Change.delete("k")));
+    post(Call.post(BookmarkedWrite.PATH).body(Call.BINARY, line.toBytes()));
+
+    run("revert", "--table", "spend", "--writer", "feed.jsonl@1b09da4b", "--since", "1h", "--wait");
+    assertThat(tags()).isEqualTo("{'v':'spend'}");
   }
 
   @Test

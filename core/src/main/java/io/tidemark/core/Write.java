@@ -89,6 +89,11 @@ public record Write(
     return new Write(changes, source, offsets, gap, name);
   }
 
+  /** The same write with other changes, at the same offsets. */
+  public Write withChanges(List<Change> others) {
+    return new Write(others, source, offsets, gap, writer);
+  }
+
   /** The same write with this time. */
   public Write at(long time) {
     return time == time() ? this : savedAt(1000 * time);
@@ -105,7 +110,7 @@ public record Write(
     for (Change change : changes) {
       saved.add(change.countedFrom(lifetimesFromMillis).at(unixMillis / 1000));
     }
-    return new Write(saved, source, offsets, gap, writer);
+    return withChanges(saved);
   }
 
   /**
@@ -193,7 +198,7 @@ public record Write(
   public Write map(UnaryOperator<Change> edit) {
     var mapped = new ArrayList<>(changes);
     mapped.replaceAll(edit);
-    return new Write(mapped, source, offsets, gap, writer);
+    return withChanges(mapped);
   }
 
   /** The log seldom keeps when an increment was {@link Made}. */

@@ -1,6 +1,7 @@
 package io.tidemark.api.publish;
 
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The last line of {@code GET /v1/revert}, under the name {@code revert}.
@@ -25,8 +26,13 @@ public record RevertReport(
     long barred,
     List<String> barredSamples,
     List<String> readAgain,
-    boolean needsVersion) {
+    Boolean needsVersion) {
   public static final String PATH = "/v1/revert";
+
+  public RevertReport {
+    // An origin of release 0.5.0 does not say.
+    needsVersion = Objects.requireNonNullElse(needsVersion, changes > 0);
+  }
 
   /** Both are in quotes, and may be cut short. */
   public record Place(String key, String tag) {

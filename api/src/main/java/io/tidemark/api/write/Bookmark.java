@@ -86,6 +86,11 @@ public record Bookmark(
     return "@" + name.substring(Math.max(0, name.length() - FEED_DIGITS));
   }
 
+  /** Whether the name is that of a followed file's, and the feed is that file's. */
+  public static boolean isOfFeed(String name, String feed) {
+    return name.startsWith(OF_FILE) && feed.endsWith(feedEnding(name));
+  }
+
   public static boolean isLoaded(String name, String note) {
     return name.startsWith(OF_LOAD) && note.endsWith(LOADED);
   }

@@ -53,7 +53,7 @@ import tools.jackson.databind.JsonNode;
     sortOptions = false,
     footer = {
       "",
-      "Exits with 1 if it leaves any row NOT MENDED, though it publishes the others.",
+      "Exits with 1 if it finds no change, or leaves any row NOT MENDED and publishes the others.",
       "",
       "Examples:",
       "  tidemark revert --writer etl --since 2h --dry-run",
@@ -205,7 +205,8 @@ public final class RevertCommand extends Action {
         fields,
         String.join("\n", lines.stream().map(Text::printable).toList())
             .replace("`tidemark rollback`", cluster.table().inAdvice("`tidemark rollback`")));
-    return report.barred() > 0 || (report.contested() > 0 && !overBuilds) ? 1 : 0;
+    boolean leavesRows = report.barred() > 0 || (report.contested() > 0 && !overBuilds);
+    return leavesRows || report.changes() == 0 ? 1 : 0;
   }
 
   /**

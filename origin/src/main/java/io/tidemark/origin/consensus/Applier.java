@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -412,6 +413,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   synchronized boolean hasTimestampNumbers(String tag) {
     return ledger.hasTimestampNumbers(tag);
+  }
+
+  synchronized Set<String> sourcesOfFeed(String name) {
+    return ledger.sourcesOfFeed(name);
   }
 
   synchronized long lastRetirement(List<String> names) {

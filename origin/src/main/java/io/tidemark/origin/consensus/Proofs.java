@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +65,11 @@ public final class Proofs {
   /** See {@link io.tidemark.origin.ledger.Ledger#hasTimestampNumbers}. */
   public boolean hasTimestampNumbers(String tag) {
     return applier.hasTimestampNumbers(tag);
+  }
+
+  /** See {@link io.tidemark.origin.ledger.Ledger#sourcesOfFeed}. */
+  public Set<String> sourcesOfFeed(String name) {
+    return applier.sourcesOfFeed(name);
   }
 
   /** See {@link io.tidemark.origin.ledger.Ledger#lastRetirement}. */

@@ -86,7 +86,8 @@ public record Control(
       case Command.Release c -> with(holds.without(hold -> hold.name().equals(c.name())));
       case Command.Commit c -> {
         Point commit = context.point().hasEpoch() ? context.point() : VersionId.committedAt(now);
-        Releases next = releases.commit(c.version(), () -> chainOf(c.version()), commit, now);
+        Releases next =
+            releases.commit(c.version(), () -> chainOf(c.version()), commit, logAfter, now);
         if (next.equals(releases)) {
           yield this;
         }

@@ -33,7 +33,12 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
   static final String AFTER_HALT = "halt@";
 
   /** {@code chain} is asked only if the version is new and may be committed. */
-  Releases commit(NewVersion version, Supplier<VersionChain> chain, Point commit, long nowMillis) {
+  Releases commit(
+      NewVersion version,
+      Supplier<VersionChain> chain,
+      Point commit,
+      long logAfter,
+      long nowMillis) {
     boolean again =
         history
             .get(version.number())
@@ -69,7 +74,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
             nowMillis,
             "");
     if (!rollback) {
-      return new Releases(history.add(published), wave).startNext(List.of(), nowMillis);
+      return new Releases(history.add(published, logAfter), wave).startNext(List.of(), nowMillis);
     }
     String why = "replaced by the rollback to version " + version.terms().rollbackOf();
     VersionHistory stopped =
@@ -79,7 +84,7 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
               case QUEUED -> old.with(Status.WITHDRAWN, nowMillis, why);
               case LIVE, RETIRED, HALTED, WITHDRAWN -> old;
             });
-    return new Releases(stopped.add(published), null)
+    return new Releases(stopped.add(published, logAfter), null)
         .startNext(wave == null ? List.of() : wave.canaries(), nowMillis);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.api.publish.Reverted;
 import io.tidemark.origin.control.Published.Status;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** The last thousand versions, oldest first. */
+/** The last thousand versions, and any since a revert whose changes the log has, oldest first. */
 public record VersionHistory(List<Published> all) {
   static final VersionHistory EMPTY = new VersionHistory(List.of());
   private static final int KEPT = 1_000;
@@ -131,16 +132,24 @@ public record VersionHistory(List<Published> all) {
     return Optional.empty();
   }
 
-  VersionHistory add(Published version) {
+  /** The log begins after {@code logAfter}. */
+  VersionHistory add(Published version, long logAfter) {
     var versions = new ArrayList<>(all);
     versions.add(version);
-    if (versions.size() > KEPT) {
-      versions.stream()
-          .filter(old -> !old.status().inService())
-          .findFirst()
-          .ifPresent(versions::remove);
-    }
+    // Whether a revert stands depends on every rollback since, so those stay with it.
+    versions.removeAll(
+        versions.stream()
+            .filter(old -> !old.status().inService())
+            .takeWhile(old -> !voidsChangesAfter(old, logAfter))
+            .limit(Math.max(0, versions.size() - KEPT))
+            .toList());
     return new VersionHistory(List.copyOf(versions));
+  }
+
+  /** False for a revert that origins of release 0.5.0 may have applied, as they would drop it. */
+  private static boolean voidsChangesAfter(Published version, long position) {
+    Reverted reverted = version.terms().reverted();
+    return reverted != null && reverted.firstOffsets() != null && reverted.through() > position;
   }
 
   /**

@@ -57,6 +57,28 @@ public final class Feeds {
   /** The entry that last retired each feed or source of one, oldest first. */
   private final LinkedHashMap<String, Long> retirements = new LinkedHashMap<>();
 
+  /**
+   * The feed that each source was retired from, oldest first, unless it has joined one since. A
+   * block or a revert of that feed still covers it.
+   */
+  private final LinkedHashMap<String, String> formerFeeds = new LinkedHashMap<>();
+
+  private boolean keepsFormerFeeds;
+
+  /** Said before each entry, as it takes the feature {@code release-5-1}. */
+  void keepFormerFeeds(boolean keeps) {
+    keepsFormerFeeds = keeps;
+  }
+
+  private void noteFormer(String source, String feed) {
+    if (keepsFormerFeeds && !source.equals(feed)) {
+      formerFeeds.putLast(source, feed);
+      if (formerFeeds.size() > RETIREMENTS_KEPT) {
+        formerFeeds.pollFirstEntry();
+      }
+    }
+  }
+
   void noteRetired(List<String> names, long index) {
     names.forEach(name -> retirements.putLast(name, index));
     while (retirements.size() > RETIREMENTS_KEPT) {
@@ -102,6 +124,7 @@ public final class Feeds {
           Outcome.Reason.TOO_MANY_SOURCES,
           "the cap is %d feeds, each of %d sources".formatted(cap, Sources.CAP));
     }
+    proof.newSources().forEach(formerFeeds::remove);
     byName.put(old.name, new Feed(old.name, sources, old.proved.orLater(proof.moment())));
     return null;
   }
@@ -121,10 +144,12 @@ public final class Feeds {
     if (whole != null) {
       found.add(name);
       found.addAll(whole.sources);
+      whole.sources.forEach(source -> noteFormer(source, name));
     }
     for (Feed feed : list()) {
       if (feed.sources.contains(name)) {
         found.add(name);
+        noteFormer(name, feed.name);
         var rest = new TreeSet<>(feed.sources);
         rest.remove(name);
         byName.compute(
@@ -147,15 +172,31 @@ public final class Feeds {
         .orElse("");
   }
 
-  boolean lists(String feed, String source) {
+  /** The name of the feed that a source was retired from; empty if there is none. */
+  String formerFeedOf(String source) {
+    return formerFeeds.getOrDefault(source, "");
+  }
+
+  /** Whether it is among {@link #coveredBy} that name. */
+  boolean covers(String feed, String source) {
     Feed known = byName.get(feed);
-    return known != null && known.sources.contains(source);
+    return (known != null && known.sources.contains(source))
+        || feed.equals(formerFeeds.get(source));
+  }
+
+  /** The sources that a feed's name stands for: its own, and those that were retired from it. */
+  Set<String> coveredBy(String feed) {
+    var all = new TreeSet<>(cursor(feed).sources());
+    formerFeeds.keySet().stream().filter(source -> covers(feed, source)).forEach(all::add);
+    return all;
   }
 
   /** Declares the feed of a former log's source, whose lag is then unknown until it proves. */
   void seed(Cursors.Source source) {
     if (!source.feed().isEmpty() && !source.retired()) {
       take(new Proposal.Proof(source.feed(), List.of(source.name()), Moment.NONE));
+    } else if (!source.feed().isEmpty()) {
+      noteFormer(source.name(), source.feed());
     }
   }
 
@@ -199,6 +240,7 @@ public final class Feeds {
     out.map(
         1, byName, (feed, to) -> to.strings(2, feed.sources).value(3, feed.proved, Moment::encode));
     out.map(2, retirements, (index, to) -> to.uint(2, index));
+    out.map(3, formerFeeds, (feed, to) -> to.string(2, feed));
   }
 
   static Feeds read(FieldReader in) {
@@ -211,6 +253,7 @@ public final class Feeds {
           feeds.byName.put(name, new Feed(name, sources, each.value(3, Moment::decode)));
         });
     feeds.retirements.putAll(in.map(2, each -> each.uint(2)));
+    feeds.formerFeeds.putAll(in.map(3, each -> each.string(2)));
     return feeds;
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.core.Features;
 import io.tidemark.core.Majority;
 import io.tidemark.core.PlainLayout;
 import io.tidemark.core.Point;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.Tick;
 import io.tidemark.core.Write;
 import io.tidemark.core.codec.Decoder;
@@ -161,6 +162,8 @@ public final class Ledger {
       bookmarks.hashEveryEviction();
     }
     sources.hasRelease5(heldTime.isAllowed());
+    boolean release51 = control.features().contains(Features.RELEASE_5_1);
+    feeds.keepFormerFeeds(release51);
 
     // Writes go first, so that ticks and commands only ever see the end of a batch.
     List<Proposal> proposals = entry.proposals().stream().map(this::admitted).toList();
@@ -170,7 +173,9 @@ public final class Ledger {
     boolean statesCursors = entry.level().has(FeatureLevel.STATED_CURSORS);
     votesCount = entry.level().has(FeatureLevel.STATED_CURSORS);
     for (int i = 0; i < outcomes.length; i++) {
-      if (proposals.get(i) instanceof Proposal.Save save) {
+      if (proposals.get(i) instanceof Proposal.Save sent) {
+        Proposal.Save save =
+            release51 ? Restrictions.sparingErasures(control.restrictions(), sent) : sent;
         Outcome settled = settle(save.claim(), entry);
         if (settled == null && save.unscreened() && seed != null) {
           settled = RestorePoint.UNFINISHED;
@@ -182,7 +187,7 @@ public final class Ledger {
           settled = refusedRecords.earlier(save);
         }
         if (settled == null) {
-          settled = Restrictions.refusal(control.restrictions(), save, feeds);
+          settled = Restrictions.refusal(control.restrictions(), save, feeds, release51);
         }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
@@ -306,7 +311,10 @@ public final class Ledger {
       strict = heldTime.refusalIfLate(save.parts(), feeds);
     }
     if (strict == null) {
-      strict = Restrictions.refusal(control.restrictions(), save, feeds);
+      List<Restriction> all = control.restrictions();
+      strict =
+          Restrictions.refusal(
+              all, Restrictions.sparingErasures(all, save), feeds, /* stopsFiles= */ true);
     }
     return strict instanceof Outcome.Refused refused ? refused : refusedRecords.earlier(save);
   }
@@ -731,6 +739,11 @@ public final class Ledger {
   /** The last entry that retired any of these feeds, or sources of feeds; 0 if none did. */
   public long lastRetirement(List<String> names) {
     return feeds.lastRetirement(names);
+  }
+
+  /** With those that were retired from it, even if the feed has ended. */
+  public Set<String> sourcesOfFeed(String name) {
+    return feeds.coveredBy(name);
   }
 
   public List<Feeds.Feed> feeds() {

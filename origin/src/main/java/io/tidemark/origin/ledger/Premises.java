@@ -4,6 +4,7 @@ import io.tidemark.api.publish.Guess;
 import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     log's retention
  * @param readAtMillis such a time by its word alone, or 0
  * @param timestampTags see {@link io.tidemark.api.publish.PublishRequest#timestampTags}
+ * @param senders the names whose blocks stop it: those of all its uploaders, and none for a revert.
+ *     Null before the feature {@code release-5-1}, when its publisher's does
  */
 public record Premises(
     long position,
@@ -41,7 +44,38 @@ public record Premises(
     boolean hasDeadlines,
     long inKafkaMillis,
     long readAtMillis,
-    Set<String> timestampTags) {
+    Set<String> timestampTags,
+    @Nullable List<String> senders) {
+  /** With no senders. */
+  public Premises(
+      long position,
+      long read,
+      Set<String> unheard,
+      boolean inThisLog,
+      Set<Guess> forced,
+      boolean awaitsRestore,
+      @Nullable Long followed,
+      Map<String, Integer> epochs,
+      boolean hasDeadlines,
+      long inKafkaMillis,
+      long readAtMillis,
+      Set<String> timestampTags) {
+    this(
+        position,
+        read,
+        unheard,
+        inThisLog,
+        forced,
+        awaitsRestore,
+        followed,
+        epochs,
+        hasDeadlines,
+        inKafkaMillis,
+        readAtMillis,
+        timestampTags,
+        null);
+  }
+
   /** With a stamp that names no epochs, and no deadlines. */
   public Premises(
       long position,
@@ -63,7 +97,8 @@ public record Premises(
         false,
         0,
         0,
-        Set.of());
+        Set.of(),
+        null);
   }
 
   /** Those of a publish's that the ledger judges. */
@@ -84,6 +119,7 @@ public record Premises(
     out.bool(6, awaitsRestore).optionalUint(7, followed).bool(9, hasDeadlines);
     out.map(8, new TreeMap<>(epochs), (epoch, to) -> to.uint(2, epoch));
     out.uint(19, readAtMillis).uint(20, inKafkaMillis).strings(21, new TreeSet<>(timestampTags));
+    out.message(22, senders, (all, to) -> to.strings(1, all));
   }
 
   public static Premises read(FieldReader in) {
@@ -99,7 +135,8 @@ public record Premises(
         in.bool(9),
         in.uint(20),
         in.uint(19),
-        Set.copyOf(in.strings(21)));
+        Set.copyOf(in.strings(21)),
+        in.optionalMessage(22, all -> all.strings(1)));
   }
 
   /** As releases up to 0.3.0 stored it. */
@@ -117,6 +154,7 @@ public record Premises(
         false,
         0,
         0,
-        Set.of());
+        Set.of(),
+        null);
   }
 }

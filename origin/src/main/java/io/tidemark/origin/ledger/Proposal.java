@@ -63,6 +63,14 @@ public sealed interface Proposal {
       this(claim, parts, separate, faults, false);
     }
 
+    public Save withClaim(IdempotencyKey other) {
+      return new Save(other, parts, separate, faults, unscreened, erased, writer);
+    }
+
+    public Save asUnscreened() {
+      return new Save(claim, parts, separate, faults, true, erased, writer);
+    }
+
     public Save withParts(List<Write> others) {
       return new Save(claim, others, separate, faults, unscreened, erased, writer);
     }

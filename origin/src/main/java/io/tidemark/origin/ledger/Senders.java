@@ -37,7 +37,9 @@ record Senders(
   }
 
   private Cursors.Source source(String name, boolean whole) {
-    return sources.cursor(name, feeds.feedOf(name), whole, liveBuild);
+    String feed = feeds.feedOf(name);
+    boolean left = feed.isEmpty() && sources.isRetired(name);
+    return sources.cursor(name, left ? feeds.formerFeedOf(name) : feed, whole, liveBuild);
   }
 
   /** Refuses the senders that a restore or a standby brings, if the new ones do not fit. */

@@ -54,14 +54,7 @@ final class SetAsideRoom {
         return next.apply(save).whenComplete((_, _) -> proposedBytes.addAndGet(-more));
       }
       proposedBytes.addAndGet(-more);
-      return next.apply(
-          new Proposal.Save(
-              withoutCopies(claim),
-              save.parts(),
-              save.separate(),
-              save.faults(),
-              save.unscreened(),
-              save.erased()));
+      return next.apply(save.withClaim(withoutCopies(claim)));
     }
 
     private long bytes() {

@@ -658,7 +658,11 @@ public final class WriterQueues {
     BiConsumer<Outcome, Throwable> note =
         (ended, _) ->
             outcomes.add(() -> {
-              settle(entry, ended);
+              // A freeze may have taken parts out, so that the entry is not what was saved.
+              boolean parted =
+                  ended instanceof Outcome.Saved saved
+                      && saved.receipt().faults().size() > kept.faults().size();
+              settle(entry, parted ? null : ended);
               queue.proposed.remove(kept.claim());
               dropIfIdle(queue);
             });

@@ -3,12 +3,14 @@ package io.tidemark.origin.control;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Point;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -38,14 +40,16 @@ class BasisTest {
     VersionHistory history = VersionHistory.EMPTY;
     for (long number = 1; number <= 50; number++) {
       var terms = new Terms("", 0, false, false, new Basis(0, stamp(number), 0, ""));
-      history = history.add(version(number, terms, Published.Status.RETIRED)).folded();
+      history = history.add(version(number, terms, Published.Status.RETIRED), 0).folded();
       if (number == 10) {
         history = history.replace(version(number, terms, Published.Status.LIVE));
       }
     }
     history = history.replace(history.get(10).orElseThrow().with(Published.Status.RETIRED, 0, ""));
     history =
-        history.add(version(51, new Terms("", 10, false, false), Published.Status.LIVE)).folded();
+        history
+            .add(version(51, new Terms("", 10, false, false), Published.Status.LIVE), 0)
+            .folded();
 
     for (Published version : history.all().subList(0, 49)) {
       Basis basis = version.terms().basis();
@@ -58,6 +62,32 @@ class BasisTest {
     }
     assertThat(history.get(50).orElseThrow().terms().basis().offsets())
         .containsAllEntriesOf(stamp(50));
+  }
+
+  @Test
+  void theHistoryKeepsARevertAndAllSinceWhileTheLogHasItsChanges() {
+    var revert =
+        new Terms(
+            "",
+            0,
+            false,
+            false,
+            null,
+            0,
+            "",
+            new Reverted("etl", Set.of(), 4, 9, false, Map.of("a", 3L)));
+    assertThat(Terms.read(FieldReader.of(FieldWriter.toBytes(revert::write)))).isEqualTo(revert);
+    var build = new Terms("", 0, false, false);
+    VersionHistory history = VersionHistory.EMPTY;
+    for (long number = 1; number <= 1_100; number++) {
+      history =
+          history.add(version(number, number == 3 ? revert : build, Published.Status.RETIRED), 8);
+    }
+    assertThat(history.all().getFirst().number()).isEqualTo(3);
+    assertThat(history.all()).hasSize(1_098);
+
+    history = history.add(version(1_101, build, Published.Status.LIVE), 9);
+    assertThat(history.all().getFirst().number()).isEqualTo(102);
   }
 
   @Test

@@ -23,8 +23,9 @@ class SetAsideRoomTest {
     var claim = new Offsets("s", 0, 9, 1, "", FeedNotes.NONE.withUnusable(List.of(records)));
     var seen = new ArrayList<Unusable>();
     table.submit(
-        new Proposal.Save(claim, List.of(), false, List.of()),
+        new Proposal.Save(claim, List.of(), false, List.of()).by("etl"),
         save -> {
+          assertThat(save.writer()).isEqualTo("etl");
           seen.addAll(((Offsets) save.claim()).notes().unusable());
           return new CompletableFuture<>();
         });

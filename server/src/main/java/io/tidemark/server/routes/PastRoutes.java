@@ -3,6 +3,7 @@ package io.tidemark.server.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.RevertReport;
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Tags;
 import io.tidemark.formats.DeadlineJson;
@@ -19,7 +20,7 @@ import io.tidemark.node.http.Response;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Terms;
-import io.tidemark.origin.ledger.Feeds;
+import io.tidemark.origin.ledger.Activity;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.VersionDiff;
@@ -33,7 +34,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -187,6 +187,15 @@ public final class PastRoutes {
         });
   }
 
+  /** A followed file's lines have no source, so its feed's name stands for its follower's. */
+  private String nameInLog(String writer) {
+    return member.activity().stream()
+        .map(Activity.Tally::name)
+        .filter(name -> Bookmark.isOfFeed(name, writer))
+        .findAny()
+        .orElse(writer);
+  }
+
   private Response revert(Request request) {
     String writer = request.query("writer");
     long at = request.queryLong("at");
@@ -195,11 +204,10 @@ public final class PastRoutes {
       throw ApiException.badRequest("give a writer, and as `at` the position of a cut");
     }
     exports.read(request, at, head);
-    Set<String> sources = member.proofs().feed(writer).map(Feeds.Feed::sources).orElse(Set.of());
     var revert =
         new Revert(
-            writer,
-            sources,
+            nameInLog(writer),
+            member.proofs().sourcesOfFeed(writer),
             request.queryLong("since"),
             request.queryLong("until", Long.MAX_VALUE),
             request.queryFlag("over_builds"));

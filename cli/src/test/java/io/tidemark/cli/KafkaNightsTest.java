@@ -353,7 +353,7 @@ class KafkaNightsTest {
   }
 
   @Test
-  void oneAnswerCoversEveryPartitionAndTheNextNightNeedsNone() throws Exception {
+  void oneAnswerCoversEveryPartitionAndOldTimestampsVouchForNoLaterStamp() throws Exception {
     age = Duration.ofDays(5);
     create("confirmed", Map.of(0, List.of(1, 2), 1, List.of(1, 2), 2, List.of(0, 2)));
     produce(0, 1, 10);
@@ -366,7 +366,7 @@ class KafkaNightsTest {
         .deleteRecords(Map.of(new TopicPartition(topic, 1), RecordsToDelete.beforeOffset(2)))
         .all()
         .get();
-    assertThat(publishThree(11, 1, 1, sum(1, 16)).code()).isZero();
+    assertThat(publishThree(11, 1, 1, sum(1, 16), 0).code()).isZero();
     produce(0, 17, 17);
 
     for (int start = 0; start < 2; start++) {
@@ -377,14 +377,16 @@ class KafkaNightsTest {
     assertThat(ingest("--until-end").code()).isZero();
     assertThat(increments()).containsExactly(17L);
     assertThat(ingest("--start-at", "stamp").err()).contains("already has its place");
-    Outcome next = publishThree(12, 1, 1, sum(1, 17));
+    assertThat(publishThree(12, 1, 1, sum(1, 17), 0).err()).contains("Give leader_epochs");
+    Outcome next = publishThree(12, 1, 1, sum(1, 17), System.currentTimeMillis() / 1000 + 1);
     assertThat(next.code()).as(next.err()).isZero();
   }
 
-  private Outcome publishThree(long first, long second, long third, long count) throws IOException {
+  private Outcome publishThree(long first, long second, long third, long count, long readAt)
+      throws IOException {
     String stamp =
-        "{\"offsets\": {\"%1$s-0\": %2$d, \"%1$s-1\": %3$d, \"%1$s-2\": %4$d}}"
-            .formatted(topic, first, second, third);
+        "{\"offsets\": {\"%1$s-0\": %2$d, \"%1$s-1\": %3$d, \"%1$s-2\": %4$d}%5$s}"
+            .formatted(topic, first, second, third, readAt == 0 ? "" : ", \"read_at\": " + readAt);
     Path table =
         Files.writeString(
             dir.resolve("build.jsonl"),

@@ -74,8 +74,11 @@ class LostPartTest {
   }
 
   @Test
-  void soDoFewerRowsInAsManyParts() throws IOException {
-    assertPublished(publish(8, 80));
+  void fewerRowsInAsManyPartsNeedACountIfALostPartCouldHaveHeldThem() throws IOException {
+    assertPublished(publish(8, 96));
+    assertThat(publish(8, 80).err()).contains("removes 128 rows", "--expect-rows");
+    assertThat(origin.rows()).hasSize(768);
+    assertPublished(publish(8, 80, "--expect-rows", 640));
   }
 
   @Test

@@ -43,7 +43,7 @@ final class FirstStamp {
    * Only a broker's timestamp shows that, as on a transaction's marker. A producer's can be any
    * time: a backfill's are weeks old when they are written.
    */
-  private static boolean wasWrittenBy(PartitionLeader leader, long offset, long millis) {
+  static boolean wasWrittenBy(PartitionLeader leader, long offset, long millis) {
     if (offset >= leader.end()) {
       return false;
     }

@@ -3,7 +3,6 @@ package io.tidemark.kafka;
 import io.tidemark.api.write.Epochs;
 import io.tidemark.core.source.Elections;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
@@ -51,23 +50,15 @@ record MissedElections(PartitionLeader leader, ElectionWatch watch, Elections no
         : OptionalLong.of(saved + 1);
   }
 
-  /**
-   * Kafka does not date an election, so the first record after it does. One that no record has
-   * followed may have been at any time.
-   */
+  /** Kafka does not date an election, so it may be recent unless a broker's timestamp is older. */
   private OptionalLong firstAfter(long millis, int epoch) {
     if (!anyAfter(epoch)) {
       return OptionalLong.empty();
     }
-    List<Epochs.Start> starts = leader.starts();
-    long first = leader.first();
-    long found = leader.offset(millis).offset();
-    long recent = found >= 0 ? found : leader.end();
-    return starts.stream()
-        .filter(start -> start.epoch() > epoch && start.offset() >= recent)
-        // The epoch with which a trimmed log begins may have begun long before.
-        .filter(start -> start.offset() > first || first == 0)
+    return leader.starts().stream()
+        .filter(start -> start.epoch() > epoch)
         .mapToLong(Epochs.Start::offset)
+        .filter(start -> !FirstStamp.wasWrittenBy(leader, start, millis))
         .findFirst();
   }
 }

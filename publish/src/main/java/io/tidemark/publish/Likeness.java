@@ -54,7 +54,8 @@ record Likeness(Measures draft, long base) {
   /**
    * A lost last part leaves no gap in the names. It shows as fewer parts than the last whole build
    * had, together with at least half of the rows that so many parts would hold. After a restore, a
-   * failover or an upgrade, that build may have had one more.
+   * failover or an upgrade, that build may have had one more. If the job wrote more parts than last
+   * time, it shows only as the removal of many rows, which a right job may mean.
    */
   void checkParts(int parts, VersionHistory history, Weight lapsed) {
     Basis last =
@@ -63,9 +64,20 @@ record Likeness(Measures draft, long base) {
             .filter(basis -> basis != null && !basis.isChangedOnly())
             .findFirst()
             .orElse(null);
-    if (last == null) {
-      return;
+    if (last != null) {
+      compareParts(parts, last, lapsed);
     }
+    long removed = draft.difference().removed();
+    if (parts > 1
+        && removed >= MIN_ROWS_OF_A_PART
+        && 2.0 * removed * parts >= draft.totals().rows()) {
+      throw incomplete(
+          "removes %d rows of version %d, as a lost one of its %d parts could, and has no row count"
+              .formatted(removed, base, parts));
+    }
+  }
+
+  private void compareParts(int parts, Basis last, Weight lapsed) {
     int before = last.isWhole() ? last.parts() : parts > 1 ? parts + 1 : 0;
     long old = draft.base().rows();
     long fewer = old - (draft.totals().rows() - lapsed.rows());

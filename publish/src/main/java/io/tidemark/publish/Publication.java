@@ -365,6 +365,11 @@ public final class Publication implements AutoCloseable {
               "expiry_unknown",
               "the build deletes the row %s, which the log has written since the stamp, and the origins no longer have it as the job read it. So they cannot tell whether the job dropped it as expired, which would leave a nightly build's tags in it. Build again from a `cut --stamp`. If the job drops no expired rows, add --expired-by 0, or to take it for a deletion in any case, add %s"
                   .formatted(row.key(), Guess.WINDOW.flag()));
+      case REMOVAL ->
+          new NotAllowedException(
+              "expiry_unknown",
+              "the build may leave out a tag of the row %s that has expired since its stamp. The origins cannot tell whether the job removed it, which a nightly build must keep, or dropped it as expired. Give the Unix second by which the job dropped expired tags as --expired-by, or 0 if it drops none"
+                  .formatted(row.key()));
       case BARE ->
           new NotAllowedException(
               "expiry_unknown",

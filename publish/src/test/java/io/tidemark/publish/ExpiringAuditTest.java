@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,9 +40,12 @@ class ExpiringAuditTest extends ExpiringStory {
 
   private final List<Impression> feed = new ArrayList<>();
 
+  /** The job dates each impression up to so much earlier than the log does. */
+  private int jobsLagSeconds;
+
   /** {@code -Dbuilds} scales it up to measure the rate. */
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("builds", 12));
+    return LongStream.range(0, Integer.getInteger("builds", 24));
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -52,6 +56,7 @@ class ExpiringAuditTest extends ExpiringStory {
     boolean fixedWindows = dice.nextBoolean();
     int jobHours = dice.nextInt(6);
     publish(job(_ -> false, 0), Stamp.at(0));
+    jobsLagSeconds = seed % 2 == 0 ? 0 : dice.nextInt(1, 600);
     int read = 0;
     for (int ago = dice.nextInt(6, 48); ago >= 0; ago--) {
       for (int cap = 0; cap < lifetimes.length; cap++) {
@@ -84,6 +89,17 @@ class ExpiringAuditTest extends ExpiringStory {
     audit(job(offset -> offset <= day + 1_000, published), offsets(day + 1_000));
   }
 
+  @Test
+  void anEarlyStampIsRefusedThoughTheJobWorksOutItsOwnDeadlines() throws IOException {
+    publish(job(_ -> false, 0), Stamp.at(0));
+    show(random, 7_000, "cap", 5, 20);
+    jobsLagSeconds = 60;
+    Map<String, Tags> all = job(_ -> true, published);
+
+    assertThatThrownBy(() -> audit(all, offsets(3_500))).isInstanceOf(WrongStampException.class);
+    audit(all, offsets(6_999));
+  }
+
   private void show(SplittableRandom dice, int count, String name, int hoursAgo, long hours) {
     now = published - hoursAgo * HOUR;
     var writes = new ArrayList<Write>();
@@ -104,13 +120,14 @@ class ExpiringAuditTest extends ExpiringStory {
     var counts = new HashMap<String, Map<String, Count>>();
     for (Impression one :
         IntStream.range(0, feed.size()).filter(reads).mapToObj(feed::get).toList()) {
+      int lag = jobsLagSeconds == 0 ? 0 : 1 + Math.floorMod(one.hashCode(), jobsLagSeconds);
       counts
           .computeIfAbsent(one.key, _ -> new HashMap<>())
           .merge(
               one.name,
-              new Count(1, one.deadline),
+              new Count(1, one.deadline - lag),
               (old, fresh) ->
-                  old.deadline <= one.time ? fresh : new Count(old.value + 1, old.deadline));
+                  old.deadline <= one.time - lag ? fresh : new Count(old.value + 1, old.deadline));
     }
     var rows = new HashMap<String, Tags>();
     for (int user = 0; user < USERS; user++) {

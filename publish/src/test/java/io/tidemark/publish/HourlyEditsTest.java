@@ -114,14 +114,27 @@ class HourlyEditsTest extends ExpiringStory {
     assertThat(nightly(cap(2))).isNull();
   }
 
-  @ParameterizedTest(name = "the job says when it dropped it: {0}")
+  @ParameterizedTest(name = "the job dropped it as expired: {0}")
   @ValueSource(booleans = {true, false})
-  void butDroppingARowThatHasExpiredIsNoEdit(boolean says) throws IOException {
+  void onlyTheJobKnowsWhyItLeftOutARowThatHasExpiredSince(boolean dropped) throws IOException {
     cutAfter(count(5, 5));
     origin.nowMillis = 1000 * (now + 10);
-    expiredBy = says ? Long.valueOf(now + 5) : null;
+    assertThatThrownBy(this::hourlyDeletion).hasMessageContainingAll("row \"u\"", "--expired-by");
+    expiredBy = dropped ? now + 5 : 0;
     hourlyDeletion();
-    assertThat(nightly(cap(2))).isEqualTo(cap(2));
+    assertThat(nightly(cap(2))).isEqualTo(dropped ? cap(2) : null);
+  }
+
+  @Test
+  void withoutItsPastAJobMustGiveItsTime() throws IOException {
+    cutAfter(count(5, 5));
+    now += 10;
+    write(Change.sweepShards(0, Shards.COUNT));
+    loseThePast();
+    assertThatThrownBy(() -> hourly(OTHER)).hasMessageContaining("--expired-by");
+    expiredBy = 0L;
+    hourly(OTHER);
+    assertThat(live(now).get("u")).isEqualTo(OTHER);
   }
 
   @Test
@@ -151,7 +164,12 @@ class HourlyEditsTest extends ExpiringStory {
   void norIsDroppingATagUnlessTheJobKeptOneAsOld(boolean keeps) throws IOException {
     cutAfter(count(5, 5));
     origin.nowMillis = 1000 * (now + 10);
-    hourly(Tags.of(Map.of("hour", "")).withDeadline(now + (keeps ? 5 : 6)));
+    Tags row = Tags.of(Map.of("hour", "")).withDeadline(now + (keeps ? 5 : 6));
+    if (!keeps) {
+      assertThatThrownBy(() -> hourly(row)).hasMessageContaining("--expired-by");
+      expiredBy = now + 5;
+    }
+    hourly(row);
     assertThat(nightly(cap(2)).toMap().containsKey("cap")).isEqualTo(!keeps);
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.core.Change;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Tags;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.SeamStory.At;
 import io.tidemark.publish.SeamStory.Event;
@@ -110,10 +111,19 @@ final class SeamStage extends ExpiringStory implements AutoCloseable {
       }
     }
     writeThrough(hourly.published());
-    publish(
-        listed,
-        deleted,
-        TestOrigin.request(stamp, name, FORCED, true, said(hourly.dropsBy()), keepsLiveCounters));
+    try {
+      publish(
+          listed,
+          deleted,
+          TestOrigin.request(stamp, name, FORCED, true, said(hourly.dropsBy()), keepsLiveCounters));
+    } catch (NotAllowedException refusal) {
+      if (story.saysExpiry || !refusal.getMessage().contains("may leave out a tag")) {
+        throw refusal;
+      }
+      long time = start + hourly.dropsBy();
+      publish(
+          listed, deleted, TestOrigin.request(stamp, name, FORCED, true, time, keepsLiveCounters));
+    }
     origin.holds.removeIf(hold -> hold.name().contains(name));
     if (hourly.undone()) {
       var terms = new Terms("", version - 1L, false, false, null);

@@ -22,11 +22,11 @@ class PipelinesPageTest {
       """
       set -eu
       tidemark() { "$JAVA" -XX:TieredStopAtLevel=1 -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED io.tidemark.cli.Main "$@"; }
-      rebuild-tags() { mkdir -p "$2"; sed 's/"auto"/"cars"/' "$1" > "$2/part-0.jsonl"; touch "$2/_SUCCESS"; }
+      rebuild-tags() { mkdir -p "$2"; sed 's/"auto"/"cars"/' "$1" > "$2/part-0.jsonl"; touch "$2/_SUCCESS"; wc -l < "$1" > "$2/_rows"; }
       build-from-warehouse() {
         mkdir "$1"
         printf 'key,boat,seen\\nuser-17,1799000000,1003\\nuser-18,1799000000,\\n' > "$1/part-0.csv"
-        echo '{"next_offsets": {"tags-0": 931, "tags-1": 878}, "rows": 2}' > "$1/_stamp.json"
+        echo '{"next_offsets": {"tags-0": 931, "tags-1": 878}, "leader_epochs": {"tags-0": 4, "tags-1": 2}, "rows": 2}' > "$1/_stamp.json"
       }
       """;
   private static final String INCREMENT =

@@ -44,15 +44,16 @@ final class Expiring {
 
   /**
    * A counter is worked out by adding its increments up, which is right within one window. So it
-   * counts if the live window is open, and the build stands in that window or has no counter.
+   * counts if the live window is open, and the build stands in that window or has no counter. A job
+   * may work out its own deadlines, so any window of the build's that is open is that one.
    */
   boolean provesNothing(boolean overwritten) {
     if (setToExpire || earliest == Deadlines.NEVER) {
       return setToExpire;
     }
     boolean oneWindow = earliest >= live;
-    return live <= now()
-        || !(built == live ? oneWindow || !overwritten : built == ABSENT && oneWindow);
+    long now = now();
+    return live <= now || !(built > now ? oneWindow || !overwritten : built == ABSENT && oneWindow);
   }
 
   private static long now() {

@@ -11,5 +11,7 @@ public enum Ambiguity {
   /** An hourly job deleted a row that the log has since written, and may have seen it expired. */
   DELETION,
   /** A row has no tags, and a build of release 0.4.1 may have removed the last or let it expire. */
-  BARE
+  BARE,
+  /** An hourly job gave no time, and may have left out a tag that has expired since its stamp. */
+  REMOVAL
 }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -99,10 +100,16 @@ public final class BuildEdits {
    *
    * @param named the keys in the job's files
    * @param built the rows that it gave them
-   * @return a row whose deletion may or may not be an edit; null if there is none
+   * @param doubts told of the rows in which what the job left out may or may not be an edit
    */
-  @Nullable EncodedRow note(
-      int partition, Keys named, Keys built, Rows base, Rows next, RollForward log) {
+  void note(
+      int partition,
+      Keys named,
+      Keys built,
+      Rows base,
+      Rows next,
+      RollForward log,
+      BiConsumer<EncodedRow, Ambiguity> doubts) {
     long time = log.time();
     // A sweep may have left no trace of what expired.
     Keys blurred = expiring ? named : new Keys();
@@ -121,13 +128,20 @@ public final class BuildEdits {
         (shard, entries) -> {
           for (EncodedRow key : shards.get(shard)) {
             int start = entries.length();
+            LongPredicate dropped =
+                deadline -> {
+                  if (live.jobTime().isGuessedPast(deadline, time)) {
+                    doubts.accept(key, Ambiguity.REMOVAL);
+                  }
+                  return expired.test(deadline);
+                };
             if (read != null && blurred.contains(key)) {
               EncodedRow old = read.rows().at(key, read.time());
-              add(entries, key, old, built.get(key), read.time(), expired);
+              add(entries, key, old, built.get(key), read.time(), dropped);
             } else {
               // A deletion counts even if the log has since made the row anew.
               EncodedRow later = built.contains(key) ? next.get(key) : null;
-              add(entries, key, base.at(key, time), later, time, expired);
+              add(entries, key, base.at(key, time), later, time, dropped);
             }
             if (withRows && entries.length() > start) {
               addWholeRow(entries, key, next.get(key));
@@ -136,14 +150,17 @@ public final class BuildEdits {
         };
     join(partition, output.write(partition, edits));
     if (read != null || !expiring || live.jobTime().dropsNone()) {
-      return null;
+      return;
     }
     Keys deleted = Keys.of(keys.all().stream().filter(key -> !built.contains(key)).toList());
     Rows written = log.alone(partition, deleted);
-    return deleted.all().stream()
+    deleted.all().stream()
         .filter(key -> isOnlyWritten(base.at(key, time), written.get(key), expired))
-        .findFirst()
-        .orElse(null);
+        .forEach(key -> doubts.accept(key, Ambiguity.DELETION));
+    if (live.jobTime().isOpen(time)) {
+      // Nothing shows any more which tags have expired since the job read the rows.
+      keys.all().forEach(key -> doubts.accept(key, Ambiguity.REMOVAL));
+    }
   }
 
   private static void addWholeRow(Encoder entries, EncodedRow key, @Nullable EncodedRow row) {

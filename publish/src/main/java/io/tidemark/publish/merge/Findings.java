@@ -129,17 +129,14 @@ public final class Findings implements Closeable {
     }
     erased.correct(partition, next, firstBase, log);
     if (edits != null) {
-      EncodedRow doubted =
-          edits.note(
-              partition,
-              Objects.requireNonNull(named),
-              built,
-              Objects.requireNonNull(firstBase),
-              next,
-              log);
-      if (doubted != null) {
-        doubt(doubted, Ambiguity.DELETION);
-      }
+      edits.note(
+          partition,
+          Objects.requireNonNull(named),
+          built,
+          Objects.requireNonNull(firstBase),
+          next,
+          log,
+          this::doubt);
     }
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
     for (EncodedRow row : overfull) {
@@ -152,7 +149,7 @@ public final class Findings implements Closeable {
 
   /** An erased row is absent in any case, and its key is not to be shown. */
   private void doubt(EncodedRow key, Ambiguity why) {
-    if (!erased.test().test(key.key())) {
+    if (ambiguous.get() == null && !erased.test().test(key.key())) {
       ambiguous.compareAndSet(null, new Ambiguous(BytesJson.quote(key.key()), why));
     }
   }

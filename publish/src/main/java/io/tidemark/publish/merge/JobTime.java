@@ -56,6 +56,16 @@ final class JobTime {
     return said != null && said == 0;
   }
 
+  /** Whether only a guess at the job's time shows that it had reached this deadline. */
+  boolean isGuessedPast(long deadline, long logTime) {
+    return said == null && deadline > stamped && hadPassed(deadline, logTime);
+  }
+
+  /** Whether a tag can have expired since the stamp, and the job has not said by when. */
+  boolean isOpen(long logTime) {
+    return said == null && logTime > stamped;
+  }
+
   boolean hadPassed(long deadline, long logTime) {
     return !stillHeld(time -> deadline > time, logTime);
   }

@@ -134,7 +134,7 @@ public final class Pipeline {
     var arguments = new ArrayList<>(List.of("publish", "--at", Long.toString(read.position())));
     arguments.addAll(List.of("--id", UUID.randomUUID().toString()));
     if (build.changedOnly()) {
-      arguments.add("--changed-only");
+      arguments.addAll(List.of("--changed-only", "--expired-by", "0"));
     }
     if (oneWave) {
       arguments.add("--one-wave");

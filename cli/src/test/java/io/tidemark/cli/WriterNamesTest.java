@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -65,6 +66,34 @@ class WriterNamesTest {
     String url = origin.node().http();
     return Outcome.of(
         Map.of("TIDEMARK_ORIGIN", url, "TIDEMARK_CREDENTIALS", pki(holder).toString()), args);
+  }
+
+  @Test
+  void anOperatorWhoIsBlockedCanRevert() throws Exception {
+    TableStory.done(Outcome.of(Map.of(), "credentials", "--out", pki("").toString(), "alice=admin"));
+    TableStory.done(as("alice", "table", "create", "own", "--no-builds"));
+    Path file = Files.writeString(dir.resolve("wrong"), "{\"op\": \"put\", \"key\": \"k\", \"tags\": {}}\n");
+    TableStory.done(as("alice", "write", file.toString(), "--table", "own"));
+    TableStory.done(as("alice", "writers", "block", "alice", "--table", "own"));
+
+    Outcome revert = as("alice", "revert", "--writer", "alice", "--since", "1h", "--table", "own");
+    assertThat(revert.out()).as(revert.err()).contains("Published version 2");
+  }
+
+  @Test
+  void eachLoadOfASmallFileHasANameOfItsOwn() throws Exception {
+    Path file = Files.writeString(dir.resolve("small"), "{\"op\": \"delete\", \"key\": \"k\"}\n");
+    long first = as("write", "write", file.toString(), "--json").json().path("first").asLong();
+    TableStory.done(as("write", "write", file.toString()));
+    TableStory.done(as("etl", "write", file.toString()));
+
+    Outcome log = as("admin", "log", "--after", Long.toString(first - 1), "--positions");
+    assertThat(log.out().lines().map(line -> Json.mapper().readTree(line).path("writer").asString("")))
+        .doesNotHaveDuplicates()
+        .satisfiesExactly(
+            name -> assertThat(name).startsWith("write/"),
+            name -> assertThat(name).startsWith("write/"),
+            name -> assertThat(name).isEqualTo("etl"));
   }
 
   @ParameterizedTest

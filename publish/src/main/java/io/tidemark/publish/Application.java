@@ -1,5 +1,6 @@
 package io.tidemark.publish;
 
+import io.tidemark.core.Features;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Guess;
@@ -201,7 +202,16 @@ final class Application {
         hasDeadlines,
         inKafkaMillis(),
         readAtMillis(),
-        Objects.requireNonNullElse(request.timestampTags(), Set.of()));
+        Objects.requireNonNullElse(request.timestampTags(), Set.of()),
+        blockable());
+  }
+
+  /** See {@link Premises#senders}. */
+  private @Nullable List<String> blockable() {
+    if (!site.catalog().features().contains(Features.RELEASE_5_1)) {
+      return null;
+    }
+    return request.reverts() ? List.of() : List.of(publisher);
   }
 
   private long inKafkaMillis() {

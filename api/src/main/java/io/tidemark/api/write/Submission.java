@@ -9,8 +9,10 @@ import java.util.List;
 /**
  * The binary body of {@code POST /v1/changes}: the writes of several callers under one number. The
  * origin saves or refuses each part on its own, and answers with a {@link Confirmation}.
+ *
+ * @param load the name that the log gives it, unless a certificate does; or empty
  */
-public record Submission(String writer, long seq, List<List<Change>> parts, Erased erased) {
+public record Submission(String writer, long seq, List<List<Change>> parts, Erased erased, String load) {
   public static final String CONTENT_TYPE = "application/x-tidemark-write";
 
   /** Names the leader's URL in an answer, so that writers can spare the extra hop. */
@@ -30,7 +32,7 @@ public record Submission(String writer, long seq, List<List<Change>> parts, Eras
   private static final int FORMAT = 2;
 
   public Submission(String writer, long seq, List<List<Change>> parts) {
-    this(writer, seq, parts, Erased.ASK);
+    this(writer, seq, parts, Erased.ASK, "");
   }
 
   public byte[] toBytes() {
@@ -38,7 +40,7 @@ public record Submission(String writer, long seq, List<List<Change>> parts, Eras
   }
 
   private void write(FieldWriter out) {
-    out.string(1, writer).uint(2, seq).constant(3, erased);
+    out.string(1, writer).uint(2, seq).constant(3, erased).string(5, load);
     out.values(4, parts, (part, to) -> to.list(part, Change::encode));
   }
 
@@ -50,6 +52,6 @@ public record Submission(String writer, long seq, List<List<Change>> parts, Eras
         in.string(1),
         in.uint(2),
         in.values(4, part -> part.list(Change::decode)),
-        in.constant(3, Erased.values()));
+        in.constant(3, Erased.values()), in.string(5));
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.cli.write;
 
+import io.tidemark.core.Limits;
+import java.util.UUID;
+import io.tidemark.client.write.Pipeline;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
@@ -199,7 +202,7 @@ public final class WriteCommand extends TablesAction {
       awaitFeeds(new Backlogs(), input, cluster.table());
       boolean oneWrite = input.isEmpty() || (!named && input.fitsOneWrite());
       report(
-          oneWrite ? saveInOneWrite(input, cluster.table()) : saveInPieces(input, path), oneWrite);
+          oneWrite ? saveInOneWrite(input, cluster.table(), nameOfLoad(path)) : saveInPieces(input, path), oneWrite);
     }
   }
 
@@ -278,18 +281,31 @@ public final class WriteCommand extends TablesAction {
           knownTables(),
           table -> {
             awaitFeeds(backlogs, input, table);
-            return outcome(saveInOneWrite(input, table), true);
+            return outcome(saveInOneWrite(input, table, ""), true);
           });
     }
   }
 
-  private Sender saveInOneWrite(Spool input, TableName table) throws IOException {
-    try (Writer writer = writer(table)) {
-      String advice = input.hasIncrements() ? "; only a write with --name is safe to repeat" : "";
-      var sender = new Sender((changes, _) -> () -> writer.write(changes).join(), true, advice);
-      input.replay(sender::add);
-      sender.flush();
-      return sender;
+  /**
+   * It is drawn, as a hash of a short file could betray an erased key. What a script pipes in has
+   * none, so that one revert takes back all of its commands.
+   */
+  private static String nameOfLoad(@Nullable Path path) {
+    return path == null ? "" : Bookmark.OF_RUN + UUID.randomUUID().toString().replace("-", "");
+  }
+
+  private Sender saveInOneWrite(Spool input, TableName table, String load) throws IOException {
+    try (Origins origins = cluster.connect(table).choosingLog(false)) {
+      var pipeline = new Pipeline(sender(origins), Limits.WRITE_BYTES, timeout(), erased).named(load);
+      try {
+        String advice = input.hasIncrements() ? "; only a write with --name is safe to repeat" : "";
+        var sender = new Sender((changes, _) -> () -> pipeline.submit(changes, 0).join(), true, advice);
+        input.replay(sender::add);
+        sender.flush();
+        return sender;
+      } finally {
+        pipeline.close();
+      }
     }
   }
 

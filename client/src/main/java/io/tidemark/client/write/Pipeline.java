@@ -37,6 +37,7 @@ public final class Pipeline {
   private final LoadShedder shedder;
   private final Duration timeout;
   private final Erased erased;
+  private volatile String load = "";
   private final UnheardFailures unheard = new UnheardFailures();
   private final Losses losses = new Losses();
   private final CallbackRunner callbacks;
@@ -79,6 +80,12 @@ public final class Pipeline {
   static long spanNanos(Duration timeout) {
     long nanos = timeout.toNanos();
     return Math.clamp(WANTED_SPAN_NANOS, nanos / SPANS_PER_TIMEOUT, nanos / Outbox.MAX_IN_FLIGHT);
+  }
+
+  /** Gives its writes the name of a load in the log. It must come before the first. */
+  public Pipeline named(String name) {
+    load = name;
+    return this;
   }
 
   /** Blocks while the queue is full. */
@@ -143,7 +150,7 @@ public final class Pipeline {
         throw new UnavailableException("no origin took the writes before this one in time", null);
       }
       used = session(flight.deadlineNanos());
-      CompletableFuture<Confirmation> receipt = used.send(flight.writes, erased);
+      CompletableFuture<Confirmation> receipt = used.send(flight.writes, erased, load);
       flight.sent(used, before, receipt);
       receipt.whenComplete((given, _) -> {
         if (given != null) {

@@ -185,7 +185,7 @@ final class Session {
   }
 
   /** Sends the writes under the next number. For one calling thread. */
-  CompletableFuture<Confirmation> send(List<Pending> writes, Erased erased) {
+  CompletableFuture<Confirmation> send(List<Pending> writes, Erased erased, String load) {
     if (latest.size() == Submission.NUMBERS_KEPT) {
       // This number makes the origins forget the oldest, whose answer may have been lost.
       latest.remove().awaitEnd();
@@ -197,7 +197,7 @@ final class Session {
       disordered = false;
     }
     var body =
-        new Submission(writer, ++seq, writes.stream().map(Pending::changes).toList(), erased);
+        new Submission(writer, ++seq, writes.stream().map(Pending::changes).toList(), erased, load);
     var request = new Request(before);
     latest.add(request);
     request.attempt(call(body), writes.getLast().deadlineNanos(), before);

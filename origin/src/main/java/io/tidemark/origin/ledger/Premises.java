@@ -46,36 +46,6 @@ public record Premises(
     long readAtMillis,
     Set<String> timestampTags,
     @Nullable List<String> senders) {
-  /** With no senders. */
-  public Premises(
-      long position,
-      long read,
-      Set<String> unheard,
-      boolean inThisLog,
-      Set<Guess> forced,
-      boolean awaitsRestore,
-      @Nullable Long followed,
-      Map<String, Integer> epochs,
-      boolean hasDeadlines,
-      long inKafkaMillis,
-      long readAtMillis,
-      Set<String> timestampTags) {
-    this(
-        position,
-        read,
-        unheard,
-        inThisLog,
-        forced,
-        awaitsRestore,
-        followed,
-        epochs,
-        hasDeadlines,
-        inKafkaMillis,
-        readAtMillis,
-        timestampTags,
-        null);
-  }
-
   /** With a stamp that names no epochs, and no deadlines. */
   public Premises(
       long position,

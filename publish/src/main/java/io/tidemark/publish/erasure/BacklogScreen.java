@@ -170,14 +170,14 @@ public final class BacklogScreen {
         }
         changes.set(i, Withholding.nothing(change));
       }
-      var screened = new Write(changes, write.source(), write.offsets(), write.gap());
+      var screened = write.withChanges(changes);
       parts.add(Withholding.without(screened, write, doubtful));
     }
     IdempotencyKey claim =
         save.claim() instanceof IdempotencyKey.Offsets offsets
             ? Withholding.settingAside(offsets, doubtful, redacts)
             : save.claim();
-    return new Proposal.Save(claim, parts, save.separate(), save.faults());
+    return save.withClaim(claim).withParts(parts);
   }
 
   static boolean bringsData(Change change) {

@@ -179,7 +179,7 @@ public final class Withholder {
     RestorePoint started = seed.get();
     if (started == null || !started.finished()) {
       // This origin may be behind a restore, or one may end before the write is saved.
-      return new Proposal.Save(save.claim(), save.parts(), save.separate(), save.faults(), true);
+      return save.asUnscreened();
     }
     Known read = known;
     if (read == null) {
@@ -221,7 +221,7 @@ public final class Withholder {
       parts.add(Write.of(changes));
     }
     return faults.isEmpty() || save.separate()
-        ? new Proposal.Save(save.claim(), parts, save.separate(), save.faults()).without(faults)
+        ? save.withParts(parts).without(faults)
         : Withholding.refused(save, faults.getFirst().change(), when);
   }
 
@@ -283,7 +283,7 @@ public final class Withholder {
           changes.add(erases ? Change.delete(change.key()) : Withholding.nothing(change));
         }
       }
-      var screened = new Write(changes, write.source(), write.offsets(), write.gap());
+      var screened = write.withChanges(changes);
       parts.add(Withholding.without(screened, write, doubtful));
     }
     // A hash cannot be looked for in a record that is set aside again, so none keeps its copy.
@@ -292,6 +292,6 @@ public final class Withholder {
             ? Withholding.settingAside(
                 offsets, doubtful, one -> withheld.reaches(sender, one.offset()))
             : save.claim();
-    return new Proposal.Save(claim, parts, save.separate(), save.faults());
+    return save.withClaim(claim).withParts(parts);
   }
 }

@@ -70,7 +70,8 @@ final class WriteBody {
       throw new FormatException("more than " + Submission.MAX_PARTS + " parts");
     }
     List<Write> parts = submission.parts().stream().map(Write::of).toList();
-    return numbered(submission.writer(), submission.seq(), parts, true, submission.erased());
+    return numbered(submission.writer(), submission.seq(), parts, true, submission.erased())
+        .by(submission.load().isEmpty() ? "" : checkedName("load", submission.load()));
   }
 
   static Proposal.Save fromBookmarked(byte[] bytes) {

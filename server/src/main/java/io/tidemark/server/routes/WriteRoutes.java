@@ -476,18 +476,15 @@ public final class WriteRoutes {
 
   CompletableFuture<Outcome> submit(Proposal proposal) {
     requireOpen();
-    String writer = proposal instanceof Proposal.Save save ? save.writer() : "";
-    return first.pass(proposal, passed -> submitScreened(passed, writer));
+    return first.pass(proposal, this::submitScreened);
   }
 
-  /** A screen may make a new write of what it lets through, which keeps its writer. */
-  private CompletableFuture<Outcome> submitScreened(Proposal proposal, String writer) {
+  private CompletableFuture<Outcome> submitScreened(Proposal proposal) {
     Proposal screened = screen.apply(proposal);
     if (screened == null) {
       throw ApiException.unavailable("this origin is reading the list of erased keys; try another");
     }
-    return member.submit(
-        screened instanceof Proposal.Save save ? save.by(writer) : screened, DEADLINE);
+    return member.submit(screened, DEADLINE);
   }
 
   static void requireCaughtUp(Consensus member) {

@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,9 +70,12 @@ class WriterNamesTest {
 
   @Test
   void anOperatorWhoIsBlockedCanRevert() throws Exception {
-    TableStory.done(Outcome.of(Map.of(), "credentials", "--out", pki("").toString(), "alice=admin"));
+    TableStory.done(
+        Outcome.of(Map.of(), "credentials", "--out", pki("").toString(), "alice=admin"));
     TableStory.done(as("alice", "table", "create", "own", "--no-builds"));
-    Path file = Files.writeString(dir.resolve("wrong"), "{\"op\": \"put\", \"key\": \"k\", \"tags\": {}}\n");
+    Path file =
+        Files.writeString(
+            dir.resolve("wrong"), "{\"op\": \"put\", \"key\": \"k\", \"tags\": {}}\n");
     TableStory.done(as("alice", "write", file.toString(), "--table", "own"));
     TableStory.done(as("alice", "writers", "block", "alice", "--table", "own"));
 
@@ -88,7 +91,8 @@ class WriterNamesTest {
     TableStory.done(as("etl", "write", file.toString()));
 
     Outcome log = as("admin", "log", "--after", Long.toString(first - 1), "--positions");
-    assertThat(log.out().lines().map(line -> Json.mapper().readTree(line).path("writer").asString("")))
+    assertThat(
+            log.out().lines().map(line -> Json.mapper().readTree(line).path("writer").asString("")))
         .doesNotHaveDuplicates()
         .satisfiesExactly(
             name -> assertThat(name).startsWith("write/"),

@@ -1,11 +1,11 @@
 package io.tidemark.publish;
 
-import io.tidemark.core.Features;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.write.Copy;
+import io.tidemark.core.Features;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.core.source.SourcePast;
 import io.tidemark.origin.control.Basis;

@@ -1,6 +1,5 @@
 package io.tidemark.api.publish;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.core.WriteHead;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
@@ -25,7 +24,7 @@ public record Reverted(
     long after,
     long through,
     boolean overBuilds,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> firstOffsets) {
+    @Nullable Map<String, Long> firstOffsets) {
   public Reverted(
       String writer, Set<String> sources, long after, long through, boolean overBuilds) {
     this(writer, sources, after, through, overBuilds, null);

@@ -12,7 +12,8 @@ import java.util.List;
  *
  * @param load the name that the log gives it, unless a certificate does; or empty
  */
-public record Submission(String writer, long seq, List<List<Change>> parts, Erased erased, String load) {
+public record Submission(
+    String writer, long seq, List<List<Change>> parts, Erased erased, String load) {
   public static final String CONTENT_TYPE = "application/x-tidemark-write";
 
   /** Names the leader's URL in an answer, so that writers can spare the extra hop. */
@@ -52,6 +53,7 @@ public record Submission(String writer, long seq, List<List<Change>> parts, Eras
         in.string(1),
         in.uint(2),
         in.values(4, part -> part.list(Change::decode)),
-        in.constant(3, Erased.values()), in.string(5));
+        in.constant(3, Erased.values()),
+        in.string(5));
   }
 }

@@ -1,8 +1,5 @@
 package io.tidemark.cli.write;
 
-import io.tidemark.core.Limits;
-import java.util.UUID;
-import io.tidemark.client.write.Pipeline;
 import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.api.write.Erased;
@@ -10,11 +7,12 @@ import io.tidemark.api.write.WriteSize;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.client.Saved;
 import io.tidemark.client.UnavailableException;
-import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.client.write.Pipeline;
 import io.tidemark.client.write.WriteSender;
 import io.tidemark.core.Change;
+import io.tidemark.core.Limits;
 import io.tidemark.core.TableName;
 import io.tidemark.formats.Json;
 import io.tidemark.load.BookmarkClient;
@@ -37,8 +35,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
-import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -202,7 +200,10 @@ public final class WriteCommand extends TablesAction {
       awaitFeeds(new Backlogs(), input, cluster.table());
       boolean oneWrite = input.isEmpty() || (!named && input.fitsOneWrite());
       report(
-          oneWrite ? saveInOneWrite(input, cluster.table(), nameOfLoad(path)) : saveInPieces(input, path), oneWrite);
+          oneWrite
+              ? saveInOneWrite(input, cluster.table(), nameOfLoad(path))
+              : saveInPieces(input, path),
+          oneWrite);
     }
   }
 
@@ -296,10 +297,12 @@ public final class WriteCommand extends TablesAction {
 
   private Sender saveInOneWrite(Spool input, TableName table, String load) throws IOException {
     try (Origins origins = cluster.connect(table).choosingLog(false)) {
-      var pipeline = new Pipeline(sender(origins), Limits.WRITE_BYTES, timeout(), erased).named(load);
+      var pipeline =
+          new Pipeline(sender(origins), Limits.WRITE_BYTES, timeout(), erased).named(load);
       try {
         String advice = input.hasIncrements() ? "; only a write with --name is safe to repeat" : "";
-        var sender = new Sender((changes, _) -> () -> pipeline.submit(changes, 0).join(), true, advice);
+        var sender =
+            new Sender((changes, _) -> () -> pipeline.submit(changes, 0).join(), true, advice);
         input.replay(sender::add);
         sender.flush();
         return sender;
@@ -327,14 +330,6 @@ public final class WriteCommand extends TablesAction {
         () ->
             Replies.as(LogCursors.class, Replies.tree(origins.call(earlier))).cursors().bookmarks(),
         forgetOldest);
-  }
-
-  private Writer writer(TableName table) {
-    var builder = Writer.builder().origins(cluster.urls()).table(table.value()).erased(erased);
-    Optional.ofNullable(timeout).ifPresent(builder::timeout);
-    Optional.ofNullable(cluster.credentialsFolder()).ifPresent(builder::credentials);
-    Optional.ofNullable(cluster.logId()).ifPresent(builder::logId);
-    return builder.connect();
   }
 
   private void report(Sender sender, boolean fresh) {

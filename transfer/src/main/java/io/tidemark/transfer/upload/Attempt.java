@@ -213,6 +213,9 @@ public final class Attempt {
   private Call request() {
     // An older origin refuses a field that it does not know, even a null one.
     ObjectNode fields = Json.mapper().valueToTree(request);
+    if (fields.get("reverted") instanceof ObjectNode reverted) {
+      reverted.removeNulls();
+    }
     fields.putPOJO("files", new Places(request.files()).sent());
     return part.on(Call.post(request.reverts() ? RevertReport.PATH : "/v1/publish"))
         .query("series", series)

@@ -9,11 +9,14 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.placed.PlacedRows;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.replica.OriginReplica;
 import io.tidemark.server.origin.OriginNode;
+import io.tidemark.server.routes.TableRoutes;
 import io.tidemark.store.Row;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
@@ -70,6 +73,17 @@ class ArchitectureTest {
           .resideInAnyPackage(packages(List.of(ORDER.get(i), "simkit", "rig")))
           .check(PRODUCT);
     }
+  }
+
+  /** A table that was moved is placed too, which only {@code MovableRows.isPlaced} knows. */
+  @Test
+  void noRuleAsksWhetherATableWasCreatedPlaced() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(TableDefinition.class, NamedTables.class, TableRoutes.class)
+        .should()
+        .callMethod(TableDefinition.class, "placed")
+        .check(PRODUCT);
   }
 
   @Test

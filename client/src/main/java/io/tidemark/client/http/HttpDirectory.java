@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Failures;
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.net.tls.Grant;
@@ -203,6 +205,18 @@ public final class HttpDirectory implements Directory {
   private CompletableFuture<byte[]> orFromSuccessors(CompletableFuture<byte[]> ofGiven, Call call) {
     return ofGiven.exceptionallyCompose(failure ->
         firstOf(origins.successorsAndAnnounced(table), urls -> send(urls, call), failure));
+  }
+
+  /** Calls every origin of the catalog at once, for them to hear of the caller. */
+  public void callEachOrigin(String path) {
+    var _ =
+        get(LOOKUP.target())
+            .thenApply(Catalog::fromBytesOrTree)
+            .thenAccept(catalog ->
+                catalog.nodes(Role.ORIGIN).stream()
+                    .map(Node::http)
+                    .filter(url -> !url.isEmpty())
+                    .forEach(url -> send(List.of(url), once(path))));
   }
 
   /** Asks all of the given relays at once. */

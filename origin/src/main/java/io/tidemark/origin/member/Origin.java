@@ -44,7 +44,6 @@ import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.tables.OwnSnapshots;
 import io.tidemark.origin.tables.SnapshotCutter;
 import io.tidemark.origin.tables.Snapshots;
-import io.tidemark.origin.tables.TableRows;
 import io.tidemark.stream.MirroredFeed;
 import io.tidemark.stream.OriginFeed;
 import io.tidemark.stream.StreamSettings;
@@ -516,7 +515,7 @@ public final class Origin {
     return tables.hasServers() ? Optional.of(placedRows.standing()) : Optional.empty();
   }
 
-  public TableRows rows() {
+  public MovableRows rows() {
     return tables;
   }
 

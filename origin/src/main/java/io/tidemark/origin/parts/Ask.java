@@ -24,11 +24,18 @@ public sealed interface Ask {
    * How it stands, with its digests at these positions.
    *
    * @param partBytes the memory that the largest part takes; 0 if no server has said
+   * @param others null from an origin of an earlier release
    */
-  record Report(long head, List<Long> marks, long partBytes) implements Ask {}
+  record Report(long head, List<Long> marks, long partBytes, @Nullable Overview others)
+      implements Ask {}
 
-  /** Some of these rows, from the first on, as this live version has them at or past a position. */
-  record Find(int part, long version, long atLeast, List<WantedRow> rows) implements Ask {}
+  /**
+   * Some of these rows, from the first on, as this live version has them at or past a position.
+   *
+   * @param orEarlier whether the version before will do while the live one loads
+   */
+  record Find(int part, long version, boolean orEarlier, long atLeast, List<WantedRow> rows)
+      implements Ask {}
 
   record NextSweep(int firstShard, long horizonSeconds) implements Ask {}
 
@@ -37,7 +44,7 @@ public sealed interface Ask {
     long pin();
   }
 
-  /** Has a part stand still for a moment, and say where. */
+  /** Has a part stop for a moment at the last change that it knows of, and say where. */
   record Pause(long pin, int part, long version) implements OfPin {}
 
   /**
@@ -91,7 +98,13 @@ public sealed interface Ask {
           out.message(
               1, to -> to.message(1, m.history::write).uint(2, m.commands).bytes(3, m.control));
       case Report m ->
-          out.message(2, to -> to.uint(1, m.head).uints(2, m.marks).uint(3, m.partBytes));
+          out.message(
+              2,
+              to ->
+                  to.uint(1, m.head)
+                      .uints(2, m.marks)
+                      .uint(3, m.partBytes)
+                      .message(4, m.others, Overview::write));
       case Find m ->
           out.message(
               3,
@@ -99,7 +112,8 @@ public sealed interface Ask {
                   to.uint(1, m.version)
                       .uint(2, m.part)
                       .uint(3, m.atLeast)
-                      .messages(4, m.rows, WantedRow::write));
+                      .messages(4, m.rows, WantedRow::write)
+                      .bool(5, m.orEarlier));
       case NextSweep m -> out.message(4, to -> to.uint(1, m.firstShard).uint(2, m.horizonSeconds));
       case Pause m -> out.message(5, to -> to.uint(1, m.pin).uint(2, m.part).uint(3, m.version));
       case Reach m ->
@@ -125,8 +139,10 @@ public sealed interface Ask {
   private static @Nullable Ask read(int kind, FieldReader in) {
     return switch (kind) {
       case 1 -> new Follow(in.message(1, EpochHistory::read), in.uint(2), in.bytes(3));
-      case 2 -> new Report(in.uint(1), in.uints(2), in.uint(3));
-      case 3 -> new Find(part(in), in.uint(1), in.uint(3), in.messages(4, WantedRow::read));
+      case 2 ->
+          new Report(in.uint(1), in.uints(2), in.uint(3), in.optionalMessage(4, Overview::read));
+      case 3 ->
+          new Find(part(in), in.uint(1), in.bool(5), in.uint(3), in.messages(4, WantedRow::read));
       case 4 -> new NextSweep(in.upTo(1, Shards.COUNT - 1), in.uint(2));
       case 5 -> new Pause(in.uint(1), part(in), in.uint(3));
       case 6 ->

@@ -152,13 +152,18 @@ final class HeldPart {
         : Stream.empty();
   }
 
-  /** Empty unless the live version is this one, and has come that far. Safe on any thread. */
+  /**
+   * Empty unless the live version is this one, and the rows have come that far. Safe on any thread.
+   */
   Optional<ServerReply> find(Ask.Find ask) {
     if (ask.version() == 0) {
       return findUnpublished(ask);
     }
-    try (TableView view = tables.openLive(ask.atLeast()).orElse(null)) {
-      return view == null || view.version() != ask.version()
+    try (TableView view = tables.openChecked(ask.version()).orElse(null)) {
+      return view == null
+              || view.position() < ask.atLeast()
+              || !(view.version() == ask.version()
+                  || (ask.orEarlier() && view.version() < ask.version()))
           ? Optional.empty()
           : Optional.of(find(view, ask.rows()));
     }

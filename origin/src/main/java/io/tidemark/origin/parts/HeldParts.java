@@ -29,10 +29,10 @@ final class HeldParts {
   private final PartRoom room;
   private final Bulk bulk;
   private final KeptChunks kept;
+  private final Readiness readiness;
   private final Map<Integer, HeldPart> parts = new ConcurrentSkipListMap<>();
   private volatile Ask.@Nullable Follow followed;
   private volatile Control control = Control.EMPTY;
-  private volatile @Nullable String whyNotReady = "no origin has said what it is to hold";
 
   HeldParts(TableServer.Loops loops, String self, PartFeeds feeds, PartRoom room, Bulk bulk) {
     this.loops = loops;
@@ -41,6 +41,7 @@ final class HeldParts {
     this.room = room;
     this.bulk = bulk;
     kept = new KeptChunks(loops.control(), bulk);
+    readiness = new Readiness(self);
   }
 
   Control control() {
@@ -152,39 +153,22 @@ final class HeldParts {
             .map(part ->
                 part.standing(vouched(part.index, epoch).isPresent(), ask.head(), ask.marks()))
             .toList();
-    // Once only, or each snapshot would take the server that copies it last out of service.
-    if (whyNotReady != null
-        && follows(epoch)
-        && wanted().stream().filter(this::isOwn).allMatch(parts::containsKey)) {
-      whyNotReady =
-          standings.stream()
-              .flatMap(part -> Stream.ofNullable(lackOf(part)))
-              .findFirst()
-              .orElse(null);
+    if (follows(epoch)) {
+      readiness.review(control, standings, ask.others(), room.isKnownToBeFull());
     }
     return new ServerReply.Stands(
         standings, Objects.requireNonNullElse(problem(), ""), room.isFull());
   }
 
-  /** A part that it is only joining does not count. */
-  private @Nullable String lackOf(PartStatus part) {
-    if (!isOwn(part.part())) {
-      return null;
-    }
-    return !part.stored().containsAll(control.committedManifests())
-        ? "it is copying the chunks of its groups"
-        : part.level() ? null : "it is loading its groups and replaying the log";
-  }
-
   /** Safe on any thread, as are the methods below. */
   @Nullable String whyNotReady() {
-    return whyNotReady;
+    return readiness.lack();
   }
 
   @Nullable String problem() {
     return Stream.of(
-            Stream.ofNullable(whyNotReady),
             Stream.ofNullable(bulk.problem()),
+            Stream.ofNullable(whyNotReady()),
             parts.values().stream()
                 .flatMap(part -> part.feed.problems().stream())
                 .map(Problem::text),

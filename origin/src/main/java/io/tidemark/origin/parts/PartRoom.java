@@ -17,6 +17,7 @@ final class PartRoom {
   private long freeDiskBytes;
   private long measureAtNanos;
   private boolean measuring;
+  private boolean measured;
   private boolean closed;
 
   PartRoom(Env env, Disk disk, Capacity capacity) {
@@ -42,6 +43,7 @@ final class PartRoom {
       env.offload(disk::freeBytes)
           .whenComplete((free, failure) -> {
             measuring = false;
+            measured = true;
             measureAtNanos = env.clock().nanos() + MEASURE_EVERY_NANOS;
             freeDiskBytes = failure == null ? free : 0;
           });
@@ -56,6 +58,11 @@ final class PartRoom {
 
   boolean isFull() {
     return !capacity.fitsAnother(this, need, freeDiskBytes);
+  }
+
+  /** Until its disk has been measured, it only acts as if it were. */
+  boolean isKnownToBeFull() {
+    return measured && isFull();
   }
 
   void close() {

@@ -48,6 +48,17 @@ public record PartStatus(
     }
   }
 
+  /**
+   * Whether it has all that it can get of these manifests.
+   *
+   * @param gone those that no version in use needs, and of which a part is on no server that
+   *     answers
+   */
+  public boolean hasAll(Set<ChunkId> retained, Set<ChunkId> gone) {
+    return retained.stream()
+        .allMatch(id -> stored.contains(id) || (gone.contains(id) && stalled.contains(id)));
+  }
+
   void write(FieldWriter out) {
     out.uint(1, part).bool(2, level).uint(3, position).values(4, stored, ChunkId::encode);
     out.messages(5, figures, TableFigures::write)

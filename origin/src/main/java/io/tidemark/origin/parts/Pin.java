@@ -55,14 +55,19 @@ final class Pin {
     writer = bulk.writeShare();
   }
 
+  /**
+   * It stops at the end of the log, and not where the rows stand. Otherwise pauses that overlap
+   * would keep the part there for good.
+   */
   ServerReply pause(HeldPart part, long ofVersion) {
     version = ofVersion;
     Table table = replica(part).table();
     paused.put(part.index, part);
-    part.stopAt(this, table.position());
+    long stop = Math.max(table.position(), part.feed.head());
+    part.stopAt(this, stop);
     leases.put(part.index, env.loop().schedule(LONGEST_PAUSE, () -> part.release(this)));
     try (TableView view = table.newView().open()) {
-      return new ServerReply.Paused(table.position(), view.time());
+      return new ServerReply.Paused(stop, view.time());
     }
   }
 

@@ -120,7 +120,7 @@ public final class TableServer implements ServerRows {
         .whenCompleteAsync((_, _) -> scrubLater(), env.loop());
   }
 
-  /** Null once it has had all that is retained of its parts, level with the head. */
+  /** See {@link Readiness}. */
   public @Nullable String whyNotReady() {
     return parts.whyNotReady();
   }

@@ -12,12 +12,14 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Builder;
+import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Versions.Staged;
 import io.tidemark.origin.parts.Ask;
+import io.tidemark.origin.parts.Overview;
 import io.tidemark.origin.parts.PartStatus;
 import io.tidemark.origin.parts.ServerReply;
 import io.tidemark.origin.tables.ReadState;
@@ -90,10 +92,21 @@ public final class PlacedRows implements TableRows, RemoteRows {
     if (log.caughtUp()) {
       servers.brief();
     }
-    var report = new Ask.Report(log.head(), log.marks(), tally.partBytes());
-    servers.all().forEach(server -> server.poll(report, this::tallySoon));
+    Control control = state.control();
+    List<Long> marks = log.marks();
+    Set<ChunkId> gone = gone(control);
+    for (ServerLink server : servers.all()) {
+      var others =
+          new Overview(control.roster().placement().revision(), servers.silentFor(server), gone);
+      server.poll(new Ask.Report(log.head(), marks, tally.partBytes(), others), this::tallySoon);
+    }
     tallySoon();
-    stored.shedSpare(state.control());
+    stored.shedSpare(control);
+  }
+
+  /** See {@link PartStatus#hasAll}. */
+  Set<ChunkId> gone(Control control) {
+    return stored.gone(control);
   }
 
   private void tallySoon() {

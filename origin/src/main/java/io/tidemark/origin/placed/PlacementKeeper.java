@@ -53,6 +53,7 @@ public final class PlacementKeeper {
       return Optional.empty();
     }
     Set<ChunkId> retained = control.finishedManifests();
+    Set<ChunkId> gone = rows.gone(control);
     var placer =
         new Placer(
             now,
@@ -64,7 +65,7 @@ public final class PlacementKeeper {
                     .heard(name)
                     .filter(server -> server.isFull() && server.standing(part).isEmpty())
                     .isPresent(),
-            (name, part) -> hasAll(name, part, retained) && !mayBeBuilding(control, part));
+            (name, part) -> hasAll(name, part, retained, gone) && !mayBeBuilding(control, part));
     return placer
         .next()
         .<Command>map(next -> new Command.Place(next, List.copyOf(retained)))
@@ -80,7 +81,8 @@ public final class PlacementKeeper {
         !now.parts().isEmpty()
             && now.parts().stream()
                 .allMatch(part ->
-                    part.servers().stream().allMatch(name -> hasAll(name, part.index(), retained)));
+                    part.servers().stream()
+                        .allMatch(name -> hasAll(name, part.index(), retained, Set.of())));
     return able && !control.isBuilding()
         ? Optional.of(new Command.Place(now.in(Placement.Phase.HANDED_OVER), List.copyOf(retained)))
         : Optional.empty();
@@ -92,10 +94,10 @@ public final class PlacementKeeper {
     return move != null && servers.heard(move.from()).isPresent() && control.isBuilding();
   }
 
-  private boolean hasAll(String server, int part, Set<ChunkId> retained) {
+  private boolean hasAll(String server, int part, Set<ChunkId> retained, Set<ChunkId> gone) {
     return servers
         .standing(server, part)
-        .filter(standing -> standing.level() && standing.stored().containsAll(retained))
+        .filter(standing -> standing.level() && standing.hasAll(retained, gone))
         .isPresent();
   }
 

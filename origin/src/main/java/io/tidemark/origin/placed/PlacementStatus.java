@@ -18,7 +18,8 @@ import java.util.function.Predicate;
  * @param copying whether the origins have yet to hand its rows over
  * @param unanswered the groups that no server has level with the log
  * @param unagreed those that fewer than a majority have so
- * @param lost whether part of a committed snapshot is on no server that answers
+ * @param lost whether part of a version in use is on no server that answers
+ * @param lostEarlier the same of anything that has been committed
  */
 public record PlacementStatus(
     boolean placed,
@@ -26,7 +27,8 @@ public record PlacementStatus(
     List<Server> servers,
     Groups unanswered,
     Groups unagreed,
-    boolean lost) {
+    boolean lost,
+    boolean lostEarlier) {
   /**
    * One that holds a part, or answers.
    *
@@ -55,7 +57,7 @@ public record PlacementStatus(
               groupsOf(placement, part -> part.servers().contains(name)),
               groupsOf(placement, part -> part.move() != null && part.move().to().equals(name)),
               link.isPresent(),
-              link.filter(ServerLink::isFull).isPresent(),
+              link.filter(ServerLink::isKnownToBeFull).isPresent(),
               placement.removed().contains(name),
               link.map(ServerLink::problem)
                   .orElseGet(() ->
@@ -67,6 +69,7 @@ public record PlacementStatus(
         servers,
         groupsOf(placement, part -> links.standings(part).noneMatch(PartStatus::level)),
         groupsOf(placement, part -> !links.isMajority(part, PartStatus::level)),
+        StoredParts.inUse(control).stream().anyMatch(stored::isLost),
         control.committedManifests().stream().anyMatch(stored::isLost));
   }
 

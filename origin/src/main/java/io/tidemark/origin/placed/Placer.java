@@ -92,14 +92,29 @@ record Placer(
     if (move == null || mustGo(move.to()) || isFull.test(move.to(), part.index())) {
       return part.with(null);
     }
-    return hasAll.test(move.to(), part.index()) ? part.moved() : part;
+    return isWhole(move.to(), part) && maySpare(move.from(), part) ? part.moved() : part;
+  }
+
+  /** A server that answers stays while another is silent, or lacks what this one has. */
+  private boolean maySpare(String leaving, Part part) {
+    return !heard.containsKey(leaving)
+        || part.holders()
+            .allMatch(isWhole(leaving, part) ? name -> isWhole(name, part) : heard::containsKey);
+  }
+
+  private boolean isWhole(String name, Part part) {
+    return heard.containsKey(name) && hasAll.test(name, part.index());
   }
 
   /** A server that is joining anyway takes the place of one that is lost. */
   private Part repaired(Part part, List<Part> all) {
     Move move = part.move();
     Optional<String> gone =
-        part.servers().stream().filter(this::mustGo).min(Comparator.comparing(heard::containsKey));
+        part.servers().stream()
+            .filter(this::mustGo)
+            .min(
+                Comparator.<String, Boolean>comparing(heard::containsKey)
+                    .thenComparing(name -> isWhole(name, part)));
     if (gone.isEmpty()) {
       return part;
     }

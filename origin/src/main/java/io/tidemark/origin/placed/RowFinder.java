@@ -48,7 +48,16 @@ final class RowFinder {
 
   CompletableFuture<List<FoundRow>> find(List<WantedRow> wanted, long version, long atLeast) {
     return gather(
-        wanted, (part, rows) -> new Search(new Ask.Find(part, version, atLeast, rows)).start());
+        wanted,
+        (part, rows) ->
+            new Search(new Ask.Find(part, version, isLoading(part, version), atLeast, rows))
+                .start());
+  }
+
+  private boolean isLoading(int part, long version) {
+    return servers
+        .those(part, standing -> standing.level() && standing.anomalies().containsKey(version))
+        .isEmpty();
   }
 
   static int partOf(WantedRow row) {

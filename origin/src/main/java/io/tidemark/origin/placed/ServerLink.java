@@ -27,6 +27,7 @@ final class ServerLink {
   private static final long BELIEVED_NANOS = Duration.ofSeconds(3).toNanos();
 
   final Node node;
+  final long openedNanos;
   private final Clock clock;
   private final Link link;
   private final LongSupplier epoch;
@@ -45,7 +46,8 @@ final class ServerLink {
     this.node = node;
     this.link = link;
     this.epoch = epoch;
-    heardNanos = clock.nanos();
+    openedNanos = clock.nanos();
+    heardNanos = openedNanos;
     shunnedUntilNanos = heardNanos;
   }
 
@@ -122,6 +124,11 @@ final class ServerLink {
   /** Whether it has no room for another part, or has yet to say. Safe on any thread. */
   boolean isFull() {
     return full;
+  }
+
+  /** A server that has just called has yet to measure its room. Safe on any thread. */
+  boolean isKnownToBeFull() {
+    return full && clock.nanos() - openedNanos > BELIEVED_NANOS;
   }
 
   /** It was slow, so others are asked first for a while. */

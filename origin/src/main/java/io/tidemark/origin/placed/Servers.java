@@ -158,6 +158,17 @@ final class Servers {
     return Optional.ofNullable(links.get(name)).filter(ServerLink::isHeard);
   }
 
+  /**
+   * Those with a part that have not answered since this server called. One that was switched off
+   * just before would still be believed.
+   */
+  List<String> silentFor(ServerLink caller) {
+    return placement().nodes().keySet().stream()
+        .filter(
+            name -> heard(name).filter(other -> other.heardNanos() >= caller.openedNanos).isEmpty())
+        .toList();
+  }
+
   Optional<PartStatus> standing(String name, int part) {
     return heard(name).flatMap(server -> server.standing(part));
   }

@@ -9,6 +9,8 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Where the chunks of a placed table are, going by the servers' reports. Safe on any thread. */
 final class StoredParts {
@@ -47,6 +49,35 @@ final class StoredParts {
       }
     }
     bulk.shed(parts.isEmpty() ? Set.of() : spare);
+  }
+
+  /** The chains of the versions that are live, or on their way to it. */
+  static Set<ChunkId> inUse(Control control) {
+    return control.history().inService().stream()
+        .filter(version -> !version.status().stopped())
+        .flatMap(version -> version.manifests().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** What no server need wait for: it is not in use, and all that answer for a part lack it. */
+  Set<ChunkId> gone(Control control) {
+    return gone(
+        servers.placement().parts().stream()
+            .map(part ->
+                part.holders()
+                    .flatMap(name -> servers.standing(name, part.index()).stream())
+                    .toList()),
+        inUse(control));
+  }
+
+  static Set<ChunkId> gone(Stream<List<PartStatus>> parts, Set<ChunkId> inUse) {
+    return parts
+        .flatMap(all ->
+            all.stream()
+                .flatMap(one -> one.stalled().stream())
+                .filter(id -> all.stream().allMatch(other -> other.stalled().contains(id))))
+        .filter(id -> !inUse.contains(id))
+        .collect(Collectors.toSet());
   }
 
   /** Only a majority's word counts, since any majority has one that stored a committed table. */

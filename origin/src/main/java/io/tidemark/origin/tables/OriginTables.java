@@ -497,6 +497,18 @@ public final class OriginTables implements TableRows {
         env.loop());
   }
 
+  /**
+   * The rows that writes are checked against: the live version's, or the last before it while that
+   * loads. Empty unless this version is live, and those rows are sound.
+   */
+  public Optional<TableView> openChecked(long liveVersion) {
+    Control now = control.get();
+    return checked(now)
+        .filter(replica ->
+            live(now) == liveVersion && replica.health().state() != Health.State.DIVERGED)
+        .map(replica -> replica.table().newView().open());
+  }
+
   /** Only a view says what reads show: the table's own position moves a moment earlier. */
   public Optional<TableView> openLive(long atLeast) {
     Optional<TableView> view = liveTable().map(table -> table.newView().open());

@@ -36,8 +36,9 @@ class MessagesTest {
   private static final List<Ask> ASKS =
       List.of(
           new Ask.Follow(EpochHistory.of(new Point(5, 6), 7), 8, KEY),
-          new Ask.Report(9, List.of(0L, 9L), 7),
-          new Ask.Find(15, 2, 3, WANTED),
+          new Ask.Report(9, List.of(0L, 9L), 7, null),
+          new Ask.Report(9, List.of(), 7, new Overview(2, List.of("s1"), Set.of())),
+          new Ask.Find(15, 2, true, 3, WANTED),
           new Ask.NextSweep(4095, 5),
           new Ask.Pause(-1, 2, 3),
           new Ask.Reach(1, 2, 3, 4, null),

@@ -137,6 +137,28 @@ class PlacerTest {
   }
 
   @Test
+  void aRemovedServerKeepsItsPartsUntilThoseOfASilentOneHaveThreeCopies() {
+    start(5, 1);
+    settle();
+    heard.remove("s1");
+    now = now.without(List.of("s0"));
+    List<Integer> shared =
+        now.partsOf("s0").stream()
+            .filter(part -> part.servers().contains("s1"))
+            .map(Placement.Part::index)
+            .toList();
+
+    settle();
+
+    assertThat(now.partsOf("s0")).map(Placement.Part::index).isNotEmpty().isEqualTo(shared);
+
+    lost.add("s1");
+    settle();
+
+    assertThat(loads()).containsExactly(0, 16, 16, 16);
+  }
+
+  @Test
   void itComesToRestWhateverServersComeAndGo() {
     for (int seed = 0; seed < 30; seed++) {
       var random = new Random(seed);

@@ -26,8 +26,10 @@ import io.tidemark.simkit.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -230,6 +232,106 @@ class PlacedStoriesTest {
                 == 12,
         ofSeconds(90));
     awaitVerified();
+  }
+
+  /** Leaves the table to three servers, and gives the fourth, which is down and empty. */
+  private SimServer spareServer() {
+    stopWriting();
+    SimServer spare = ads.servers().getLast();
+    spare.host.kill();
+    spare.wipe();
+    sim.runUntil(() -> placement().partsOf(spare.node.name()).isEmpty(), ofSeconds(60));
+    return spare;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatReplacesAnotherIsReadyOnceItHasItsParts(boolean switchedOff) {
+    SimServer fresh = spareServer();
+    SimServer old = ads.servers().getFirst();
+    if (switchedOff) {
+      old.host.pause();
+    } else {
+      old.host.kill();
+    }
+    restart(fresh);
+
+    sim.runUntil(() -> fresh.server().whyNotReady() == null, ofSeconds(60));
+
+    assertThat(placement().parts()).allMatch(part -> part.servers().contains(fresh.node.name()));
+  }
+
+  @Test
+  void aReplacementThatIsTooSmallIsNeverReady() {
+    SimServer fresh = spareServer();
+    fresh.memoryBytes = 1;
+    ads.servers().getFirst().host.kill();
+    restart(fresh);
+    sim.runFor(ofSeconds(20));
+    assertThat(fresh.server().whyNotReady()).contains("fewer than three copies", "no room");
+  }
+
+  @Test
+  void aServerThatIsAddedOrCanDoNoMoreIsReadyAtOnce() {
+    SimServer fresh = spareServer();
+    restart(fresh);
+    sim.runUntil(() -> fresh.server().whyNotReady() == null, ofSeconds(3));
+    fresh.host.kill();
+    SimServer restarted = ads.servers().get(1);
+    restarted.memoryBytes = 1;
+    restarted.host.kill();
+    restart(restarted);
+    ads.servers().getFirst().host.kill();
+    sim.runUntil(() -> restarted.server().whyNotReady() == null, ofSeconds(5));
+  }
+
+  private void publishAnother() {
+    long before = ads.control().history().next();
+    ads.refresh(1, true);
+    sim.runUntil(() -> ads.control().history().next() > before && ads.isSettled(), ofSeconds(60));
+  }
+
+  @Test
+  void readsThatOverlapHoldUpNoWrite() {
+    sim.network().delay(ofMillis(20), Duration.ZERO);
+    stopWriting();
+    var reads = new ArrayList<CompletableFuture<Optional<ReadState>>>();
+    List<byte[]> key = List.of("user-1".getBytes(UTF_8));
+    for (int i = 0; i < 400; i++) {
+      sim.schedule(
+          ofMillis(10L * i),
+          () -> reads.add(origin().rows().read(key, origin().consensus().head())));
+    }
+    for (int i = 0; i < 10; i++) {
+      ads.write(List.of(Change.increment("user-1", "seen", 1)));
+      sim.runUntil(ads::isIdle, ofSeconds(1));
+      sim.runFor(ofMillis(300));
+    }
+    sim.runFor(ofSeconds(2));
+    assertThat(reads).hasSize(400).allMatch(read -> read.getNow(Optional.empty()).isPresent());
+  }
+
+  @Test
+  void writesAreCheckedWhileTheServersLoadARollback() {
+    stopWriting();
+    publishAnother();
+    long target = ads.control().history().live().orElseThrow().number();
+    publishAnother();
+    publishAnother();
+    cluster.subscribers().forEach(host -> host.host.kill());
+    long rollback = ads.control().history().next();
+    ads.pipeline().chains = true;
+    ads.rollBackTo(target, true);
+    sim.runUntil(() -> ads.control().history().next() > rollback, ofSeconds(60));
+    ads.servers().forEach(server -> server.host.workerDelay(Duration.ofMinutes(10)));
+    sim.runUntil(
+        () -> ads.control().history().live().orElseThrow().number() == rollback, ofSeconds(90));
+    sim.runFor(ofMillis(300));
+
+    ads.write(List.of(Change.increment("user-1", "seen", 1)));
+
+    sim.runUntil(ads::isIdle, ofMillis(500));
+    assertThat(origin().rows().hasLoaded(rollback)).isFalse();
   }
 
   @Test

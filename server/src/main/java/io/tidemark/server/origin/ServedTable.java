@@ -134,9 +134,9 @@ final class ServedTable {
             origin.feed(),
             origin.tableChunks(),
             (keys, wanted, atLeast, job) ->
-                (origin.rows().held().isAll()
-                        ? new ViewedRows(origin.rows()::liveView)
-                        : new FetchedRows(origin.rows(), versions))
+                (origin.rows().isPlaced()
+                        ? new FetchedRows(origin.rows(), versions)
+                        : new ViewedRows(origin.rows()::liveView))
                     .read(keys, wanted, atLeast, job),
             new ConsensusSources(origin, awaitsRestore, new FeedProgress(consensus, state)),
             new ControlErasures(state, proposer),
@@ -203,7 +203,7 @@ final class ServedTable {
             consensus,
             () ->
                 lacksEmptyVersion.getAsBoolean()
-                    ? (table != null && table.placed()
+                    ? (origin.rows().isPlaced()
                         ? "three table servers to take this new table"
                         : "this new table to go live")
                     : seeds.awaited(),
@@ -244,13 +244,12 @@ final class ServedTable {
             size.review(consensus.wallMillis());
           }
         });
-    var past = new PastKeeper(versions, proposer, table != null && table.placed());
     chores.every(
         Duration.ofSeconds(1),
         "shorten the past",
         () -> {
           if (consensus.isLeader() && consensus.caughtUp()) {
-            past.review();
+            new PastKeeper(versions, proposer, origin.rows().isPlaced()).review();
           }
         });
     chores.every(OFTEN, "lift the restrictions that have ended", restrictions::liftEnded);

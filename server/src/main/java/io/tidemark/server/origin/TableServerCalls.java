@@ -45,7 +45,7 @@ final class TableServerCalls implements RemoteBuilders, AutoCloseable {
 
   @Override
   public boolean isPlaced() {
-    return !origin.rows().held().isAll();
+    return origin.rows().isPlaced();
   }
 
   @Override

@@ -12,7 +12,7 @@ import java.util.SequencedMap;
  * placed, that is all that an origin hears of them. Safe on any thread.
  */
 public final class RunningServers {
-  /** A server asks one of the origins every second. */
+  /** A server asks each origin every few seconds. */
   private static final long REMEMBERED_NANOS = Duration.ofSeconds(20).toNanos();
 
   private static final int MOST = 1000;

@@ -116,8 +116,8 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
       throw new ApiException(
           409,
           "too_few_servers",
-          "the table %s needs %d table servers, and only %d others answer: start another first"
-              .formatted(table.name, Placement.COPIES, others));
+          "the table %s needs %d table servers, and only %d others answer%s: start another first"
+              .formatted(table.name, Placement.COPIES, others, silentIn(table)));
     }
     List<PlacementStatus.Server> all = table.standing.servers();
     Groups stuck =
@@ -126,7 +126,7 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
             .map(PlacementStatus.Server::groups)
             .reduce(Groups.NONE, Groups::or);
     for (PlacementStatus.Server other : all) {
-      boolean mayTake = !other.full() || other.joining().size() > 0 || !other.problem().isEmpty();
+      boolean mayTake = !other.full() || other.joining().size() > 0;
       if (mayTake && other.heard() && !other.removed()) {
         stuck = stuck.and(other.groups());
       }
@@ -135,8 +135,17 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
       throw new ApiException(
           409,
           "too_few_servers",
-          "no other table server has room for groups %s of the table %s: start another first"
-              .formatted(stuck, table.name));
+          "no other table server has room for groups %s of the table %s%s: start another first"
+              .formatted(stuck, table.name, silentIn(table)));
     }
+  }
+
+  private static String silentIn(Placed table) {
+    List<String> silent =
+        table.standing.servers().stream()
+            .filter(server -> !server.heard())
+            .map(server -> server.node().name())
+            .toList();
+    return silent.isEmpty() ? "" : " (silent: %s)".formatted(String.join(", ", silent));
   }
 }

@@ -101,6 +101,10 @@ final class FleetFindings {
       add(
           Level.CRITICAL,
           "part of the snapshot is on no table server that answers: restart none, and keep the disks of those that are silent");
+    } else if (table.lostEarlier()) {
+      add(
+          Level.WARNING,
+          "part of an earlier version is on no table server that answers, so a rollback to it would fail");
     }
   }
 

@@ -47,6 +47,9 @@ public final class TableServerNode implements RunningNode {
   private static final Logger LOG = LoggerFactory.getLogger(TableServerNode.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
+  /** Any origin may be asked to place a table, and waits for a few seconds to hear of servers. */
+  private static final int LOOKS_TO_A_ROUND_OF_CALLS = 3;
+
   /** A chunk of a table of 100 GB has 7 MB, and a few must be under way from each peer. */
   private static final int HEAP_FOR_CHUNKS = 64;
 
@@ -59,8 +62,11 @@ public final class TableServerNode implements RunningNode {
   /** An origin that is behind may list these yet. For the watching thread. */
   private final Set<UUID> dropped = new HashSet<>();
 
-  /** Null until an origin has listed its tables. */
+  /** Null until an origin has listed all the placed tables. */
   private volatile @Nullable List<UUID> placedLogs;
+
+  /** For the watching thread. */
+  private long looks;
 
   private volatile boolean wasReady;
 
@@ -130,6 +136,9 @@ public final class TableServerNode implements RunningNode {
         Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name());
     List<TableList.Table> all =
         Json.mapper().readValue(cluster.get(call.target()).join(), TableList.class).tables();
+    if (looks++ % LOOKS_TO_A_ROUND_OF_CALLS == 0) {
+      cluster.callEachOrigin(call.target());
+    }
     for (TableList.Table table : all) {
       Optional.ofNullable(tables.get(new TableName(table.name())))
           .filter(held -> !held.logId.equals(table.logId()))
@@ -143,7 +152,6 @@ public final class TableServerNode implements RunningNode {
             .filter(table -> !dropped.contains(table.logId()))
             .toList();
     placed.forEach(table -> take(new TableName(table.name()), table.logId()));
-    placedLogs = placed.stream().map(TableList.Table::logId).toList();
 
     Disk folders = host.disk().folder(TableName.FOLDER);
     for (String folder : folders.folders()) {
@@ -160,6 +168,20 @@ public final class TableServerNode implements RunningNode {
         LOG.info("table {}: held -> dropped", folder);
       }
     }
+    if (!wasReady && isComplete(placed)) {
+      placedLogs = placed.stream().map(TableList.Table::logId).toList();
+    }
+  }
+
+  /** An origin that is behind, or has yet to open a moved table, does not list it as placed. */
+  private boolean isComplete(List<TableList.Table> placed) throws IOException {
+    return placedLogs != null
+        || Json.mapper()
+            .readValue(cluster.get(TableServerList.PATH).join(), TableServerList.class)
+            .servers()
+            .stream()
+            .allMatch(
+                server -> placed.stream().anyMatch(table -> table.name().equals(server.table())));
   }
 
   private synchronized void take(TableName name, UUID logId) {

@@ -3,6 +3,7 @@ package io.tidemark.origin.writes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.stream.IntStream;
 import io.tidemark.core.Majority;
 import io.tidemark.core.io.Clock;
 import java.util.Arrays;
@@ -110,8 +111,7 @@ public final class LeaderClock {
           Math.max(MILLISECONDS.toNanos(ledgerMillis) - clock.nanos(), carriedOffsetNanos - slowed);
       seenMillis = ledgerMillis;
     }
-    isSure |=
-        witnessed && notPassedNanos(walls) - (carriedOffsetNanos + clock.nanos()) < DOUBTFUL_NANOS;
+    isSure = isSure || (witnessed && confirm(walls, carriedOffsetNanos + clock.nanos()));
   }
 
   /** The ledger's time as this process has carried it through any outage; 0 if it has not. */
@@ -147,6 +147,21 @@ public final class LeaderClock {
   /** The earliest time that a majority of the clocks has not passed. */
   private long notPassedNanos(long[] walls) {
     return MILLISECONDS.toNanos(walls[witnesses() - 1] - downMillis);
+  }
+
+  /**
+   * Whether these clocks show that a time lacks no outage. A majority must agree with each other,
+   * and not have passed it. Clocks that are behind the log may be the wrong ones, so they prove
+   * nothing against one that has passed it.
+   */
+  private boolean confirm(long[] walls, long nanos) {
+    int last = witnesses() - 1;
+    boolean agree =
+        IntStream.range(last, walls.length).anyMatch(i -> walls[i] - walls[i - last] < AGREED_MILLIS);
+    long passed = notPassedNanos(walls) - nanos;
+    long latest = MILLISECONDS.toNanos(walls[walls.length - 1] - downMillis) - nanos;
+    boolean areBehind = passed < -MILLISECONDS.toNanos(AGREED_MILLIS);
+    return agree && (areBehind ? latest : passed) < DOUBTFUL_NANOS;
   }
 
   /** Whether the time by which tags expire may lack part of an outage. Safe on any thread. */
@@ -209,7 +224,7 @@ public final class LeaderClock {
       long notPassed = notPassedNanos(walls);
       long counted = Math.max(timeNanos, carriedOffsetNanos + now);
       timeNanos = Math.max(Math.max(reached, slowest), Math.min(counted, notPassed));
-      isSure |= notPassed - timeNanos < DOUBTFUL_NANOS;
+      isSure = isSure || confirm(walls, timeNanos);
     }
     isSure |= voters.getAsInt() == 1;
     mayStep = !isSure;

@@ -90,6 +90,31 @@ class LeaderClockTest implements Clock {
   }
 
   @Test
+  void clocksThatAreBehindDoNotShowThatAnOutageTookNoTime() {
+    elapsed = Duration.ofDays(100);
+    long last = elapsed.toMillis() - 45_000;
+    for (long[] skews :
+        new long[][] {{-DAYS, -2 * DAYS}, {-DAYS, -DAYS}, {-15_000, -30_000}, {-DAYS}}) {
+      var leader = leader(skews);
+      leader.follow(last, last);
+      leader.takeOver(last, last);
+      assertThat(leader.isInDoubt()).isTrue();
+      assertThat(leader.sureMillis()).isZero();
+    }
+  }
+
+  @Test
+  void clocksThatDriftedALittleOrWereAllSetBackRaiseNoDoubt() {
+    elapsed = Duration.ofDays(100);
+    for (long last : new long[] {elapsed.toMillis() - 45_000, elapsed.toMillis() + DAYS}) {
+      var leader = leader(-4000, 5000);
+      leader.follow(last, last);
+      leader.takeOver(last, last);
+      assertThat(leader.isInDoubt()).isFalse();
+    }
+  }
+
+  @Test
   void oneThatLivedThroughAnOutageNeverForgetsItAndEndsItsLeadersDoubt() {
     elapsed = Duration.ofDays(100);
     long ledger = elapsed.toMillis();

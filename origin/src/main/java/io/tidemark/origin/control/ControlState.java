@@ -218,6 +218,24 @@ public final class ControlState implements ReplicatedState {
     }
   }
 
+  @Override
+  public boolean doubtsTime() {
+    return control().past().doubts().isOpen();
+  }
+
+  @Override
+  public void timeDoubted(boolean inDoubt, long stepMillis, Context context) {
+    Applied now = applied;
+    if (features().contains(Features.RELEASE_5_1)) {
+      Past past = now.control().past();
+      Past next =
+          inDoubt
+              ? past.doubted(context.head(), context.unixMillis())
+              : past.sure(context.head(), context.unixMillis(), stepMillis);
+      applied = now.with(now.control().with(next));
+    }
+  }
+
   /** No listener is told: this happens with every batch of erasures, and none waits for it. */
   @Override
   public void erased(long after, Context context) {

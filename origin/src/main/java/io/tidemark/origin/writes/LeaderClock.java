@@ -3,12 +3,12 @@ package io.tidemark.origin.writes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.stream.IntStream;
 import io.tidemark.core.Majority;
 import io.tidemark.core.io.Clock;
 import java.util.Arrays;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The time that a leader puts in its entries, by which holds, the log, versions and writers' ids
@@ -157,7 +157,8 @@ public final class LeaderClock {
   private boolean confirm(long[] walls, long nanos) {
     int last = witnesses() - 1;
     boolean agree =
-        IntStream.range(last, walls.length).anyMatch(i -> walls[i] - walls[i - last] < AGREED_MILLIS);
+        IntStream.range(last, walls.length)
+            .anyMatch(i -> walls[i] - walls[i - last] < AGREED_MILLIS);
     long passed = notPassedNanos(walls) - nanos;
     long latest = MILLISECONDS.toNanos(walls[walls.length - 1] - downMillis) - nanos;
     boolean areBehind = passed < -MILLISECONDS.toNanos(AGREED_MILLIS);

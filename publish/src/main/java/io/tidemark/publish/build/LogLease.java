@@ -43,10 +43,6 @@ public final class LogLease implements AutoCloseable {
     return new LogLease(site, Hold.EXPORT, after, forWork(site, read), job);
   }
 
-  public static LogLease forExport(BuildSite site, List<ChunkId> read, Job job) {
-    return forExport(site, 0, read, job);
-  }
-
   /** Holds these chains, and the log from their snapshots on. Refuses if any has been let go. */
   public static LogLease forChains(BuildSite site, List<VersionChain> chains, Job job) {
     List<ChunkId> read =

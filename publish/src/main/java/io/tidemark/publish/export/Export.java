@@ -134,7 +134,7 @@ public record Export(long version, VersionChain chain, long position) {
       throws IOException {
     int first = sent.get();
     try (var table = new StoredChain(site, chain, Chunks.Fetch.TABLE, job);
-        var _ = LogLease.forExport(site, chain.manifests(), job)) {
+        var _ = LogLease.forExport(site, chain.snapshot().position(), chain.manifests(), job)) {
       long time = table.timeAt(table.rollTo(position, job));
       site.workers()
           .eachPartition(

@@ -14,6 +14,7 @@ public final class RoomClaims {
   private static final long REPORTED_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final LongSupplier nanos;
+  private final ScratchRoom scratch;
   private final List<Claim> claims = new ArrayList<>();
 
   /** What would be spare if none of the claims had been written. */
@@ -21,8 +22,19 @@ public final class RoomClaims {
 
   private LongSupplier elsewhereBytes = () -> 0;
 
+  /** With no limit for readers, as where there are none. */
   public RoomClaims(LongSupplier nanos) {
+    this(nanos, new ScratchRoom(() -> Long.MAX_VALUE, 0, nanos));
+  }
+
+  public RoomClaims(LongSupplier nanos, ScratchRoom scratch) {
     this.nanos = nanos;
+    this.scratch = scratch;
+  }
+
+  /** The room for readers, which use only this origin's disk. */
+  public ScratchRoom scratch() {
+    return scratch;
   }
 
   /**

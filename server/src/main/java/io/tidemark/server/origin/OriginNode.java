@@ -32,8 +32,10 @@ import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.upgrade.RatisImport;
 import io.tidemark.origin.writes.WarmUp;
+import io.tidemark.publish.build.DiskBudget;
 import io.tidemark.publish.work.HeapTarget;
 import io.tidemark.publish.work.RoomClaims;
+import io.tidemark.publish.work.ScratchRoom;
 import io.tidemark.server.routes.OriginRoutes;
 import io.tidemark.server.routes.RunningServers;
 import io.tidemark.server.routes.TableRoutes;
@@ -69,7 +71,7 @@ public final class OriginNode implements RunningNode {
 
   private static final long CLOSE_SECONDS = 5;
 
-  private final RoomClaims room = new RoomClaims(System::nanoTime);
+  private final RoomClaims room;
   private final Deque<AutoCloseable> opened;
   private final NodeHost host;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -96,6 +98,13 @@ public final class OriginNode implements RunningNode {
     this.opened = opened;
     host = new NodeHost(Role.ORIGIN, node);
     opened.push(host);
+    room =
+        new RoomClaims(
+            System::nanoTime,
+            new ScratchRoom(
+                () -> DiskBudget.freeBytes(node.dir()),
+                options.diskReserveBytes(),
+                System::nanoTime));
     ConsensusOptions consensusOptions = consensusOptions(host.self(), node, options);
     RatisImport.run(
         node.dir().resolve("raft"),
@@ -182,6 +191,7 @@ public final class OriginNode implements RunningNode {
                 host.disk().folder("member"),
                 options.believedDowntime(node)));
     origin.member().reportClaims(room::ownBytes);
+    origin.member().reportScratch(room.scratch()::heldBytes);
     room.shareWith(origin.peers()::claimedElsewhereBytes);
     origin.start(first.rollbacks());
     startChores(named);

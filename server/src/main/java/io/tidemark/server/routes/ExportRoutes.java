@@ -14,13 +14,13 @@ import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.publish.Provenance;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Chains;
-import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.export.Export;
 import io.tidemark.publish.export.KeySearch;
 import io.tidemark.publish.export.LogExport;
+import io.tidemark.publish.past.HeldPast;
 import io.tidemark.publish.past.PastState;
-import io.tidemark.publish.past.Times;
 import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.ScratchRoom;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.Semaphore;
@@ -69,8 +69,9 @@ public final class ExportRoutes {
     if (!searching.tryAcquire()) {
       throw ApiException.busy("this origin is searching its versions already");
     }
-    try {
-      return Response.json(Json.object("version", search.newestWithAny(site, new Job())));
+    try (ScratchRoom.Claim claim = site.room().scratch().open()) {
+      Job job = Job.forReader(request::isConnected, claim);
+      return Response.json(Json.object("version", search.newestWithAny(site, job)));
     } catch (RuntimeException e) {
       throw Errors.explain(e);
     } finally {
@@ -101,8 +102,8 @@ public final class ExportRoutes {
     return stream(
         request,
         (out, job) -> {
-          try (var _ = new LogLease(site, job)) {
-            PastState.at(time, Times.of(site, unixMillis, job)).writeTo(out, site, job);
+          try (var past = HeldPast.at(time, site, unixMillis, job)) {
+            PastState.at(time, past.times()).writeTo(out, site, job);
           }
         });
   }
@@ -183,7 +184,7 @@ public final class ExportRoutes {
 
   Response stream(Request request, Writing writing) {
     if (!request.queryFlag(CountedLines.FLAG)) {
-      return stream(writing);
+      return admit(request, writing);
     }
     Writing counting =
         (out, job) -> {
@@ -191,10 +192,10 @@ public final class ExportRoutes {
           writing.run(lines, job);
           lines.finish();
         };
-    return stream(counting);
+    return admit(request, counting);
   }
 
-  private Response stream(Writing writing) {
+  private Response admit(Request request, Writing writing) {
     return Response.streaming(
         Response.JSON_LINES,
         out -> {
@@ -205,8 +206,8 @@ public final class ExportRoutes {
             room.release();
             throw ApiException.busy("this origin is serving as many exports as its memory allows");
           }
-          try {
-            writing.run(out, new Job());
+          try (ScratchRoom.Claim claim = site.room().scratch().open()) {
+            writing.run(out, Job.forReader(request::isConnected, claim));
           } catch (IOException | RuntimeException e) {
             throw Errors.explain(e);
           } finally {

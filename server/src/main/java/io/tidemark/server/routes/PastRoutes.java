@@ -25,16 +25,20 @@ import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.build.VersionDiff;
 import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.past.HeldPast;
 import io.tidemark.publish.past.KeyHistory;
 import io.tidemark.publish.past.PastState;
 import io.tidemark.publish.past.Revert;
 import io.tidemark.publish.past.Times;
 import io.tidemark.publish.work.Job;
+import io.tidemark.publish.work.ScratchRoom;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -67,7 +71,8 @@ public final class PastRoutes {
   }
 
   /** The key is in the body, which no proxy logs. */
-  private Response lookUp(Request request, Lookup lookup) throws IOException {
+  private Response lookUp(Request request, Function<Job, HeldPast> hold, Lookup lookup)
+      throws IOException {
     List<byte[]> keys = ReadJson.query(request).keys();
     if (keys.size() != 1) {
       throw ApiException.badRequest("give exactly one key");
@@ -75,13 +80,18 @@ public final class PastRoutes {
       throw ApiException.busy(
           "this origin is looking up the past of " + OPEN_LOOKUPS + " keys already");
     }
-    var job = new Job();
     var bytes = new HeldAnswer(request);
-    try (var _ = new LogLease(site, job);
-        JsonGenerator out = JsonStreams.generator(bytes)) {
-      lookup.write(
-          keys.getFirst(), Times.of(site, member::unixMillis, job), job, out.writeStartObject());
-      out.writeEndObject().writeRaw('\n');
+    try (ScratchRoom.Claim scratch = site.room().scratch().open()) {
+      Job job = Job.forReader(request::isConnected, scratch);
+      LookupRoom.OF_THIS_PROCESS.run(() -> {
+        try (HeldPast past = hold.apply(job);
+            JsonGenerator out = JsonStreams.generator(bytes)) {
+          lookup.write(keys.getFirst(), past.times(), job, out.writeStartObject());
+          out.writeEndObject().writeRaw('\n');
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      });
     } catch (RuntimeException e) {
       throw Errors.explain(e);
     } finally {
@@ -94,6 +104,7 @@ public final class PastRoutes {
     long time = request.queryLong("at_time");
     return lookUp(
         request,
+        job -> HeldPast.at(time, site, member::unixMillis, job),
         (key, times, job, out) -> {
           PastState state = PastState.at(time, times);
           out.writeNumberProperty("version", state.version())
@@ -112,22 +123,26 @@ public final class PastRoutes {
     }
     return lookUp(
         request,
+        job -> HeldPast.all(site, member::unixMillis, job),
         (key, times, job, out) -> {
           var history = new KeyHistory(key, tag == null ? null : tag.getBytes(UTF_8), (int) limit);
           history.read(since, times, site, job);
           out.writeNumberProperty("earliest", times.earliest())
               .writeNumberProperty("left_out", history.leftOut());
           out.writeArrayPropertyStart("entries");
-          history.entries().forEach(entry -> write(entry, out));
+          history.entries().forEach(entry -> write(entry, times, out));
           out.writeEndArray();
         });
   }
 
-  private void write(KeyHistory.Entry entry, JsonGenerator out) {
+  private void write(KeyHistory.Entry entry, Times times, JsonGenerator out) {
     out.writeStartObject()
         .writeNumberProperty("time", entry.time())
         .writeNumberProperty("position", entry.position())
         .writeNumberProperty("version", entry.version());
+    if (times.doubts().at(entry.time()).isPresent()) {
+      out.writeBooleanProperty("time_in_doubt", true);
+    }
     Logged logged = entry.change();
     String writer;
     if (logged == null) {
@@ -180,11 +195,8 @@ public final class PastRoutes {
     long to = request.queryLong("to");
     return exports.stream(
         request,
-        (out, job) -> {
-          try (var _ = new LogLease(site, job)) {
-            out.write(Json.bytes(VersionDiff.of(from, to, member.unixMillis() / 1000, site, job)));
-          }
-        });
+        (out, job) ->
+            out.write(Json.bytes(VersionDiff.of(from, to, member.unixMillis() / 1000, site, job))));
   }
 
   /** A followed file's lines have no source, so its feed's name stands for its follower's. */
@@ -217,9 +229,11 @@ public final class PastRoutes {
     return exports.stream(
         request,
         (out, job) -> {
-          try (var _ = new LogLease(site, job)) {
-            RevertReport report =
-                revert.writeTo(out, at, Times.of(site, member::unixMillis, job), site, job);
+          // An earlier revert's changes may be older than the past.
+          try (var _ = LogLease.forExport(site, 0, List.of(), job);
+              var past = HeldPast.all(site, member::unixMillis, job)) {
+            past.times().requireSure(revert.until());
+            RevertReport report = revert.writeTo(out, at, past.times(), site, job);
             out.write(Json.bytes(Map.of("revert", report)));
           }
         });

@@ -22,15 +22,9 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>A build's edits are how its version differs from the one before, when it is published.
  *   <li>A build that was rolled back has edited nothing, and nor has the rollback.
- *   <li>A {@code put} or {@code delete} touches the tags that it sets, and those that the row had.
+ *   <li>A {@code put} or {@code delete} touches every tag.
  *   <li>A build that deletes a row deletes whatever else a revert would put in it.
  *   <li>No erasure is reverted. Nor is a row whose erasure stands, as it takes no build.
- *   <li>A revert is no later build. What it left out or overrode stays so, until it is rolled back
- *       or a later one covers the same change.
- *   <li>A revert starts from the rows as they were before the changes that it leaves out. So what a
- *       revert before that had to leave in an erased key's row is still there.
- *   <li>A change that overwrites between a cut and its publish hides what the job gave. If it is
- *       left out, the build counts as having changed whatever its job may have.
  * </ul>
  */
 final class PastModel {
@@ -63,29 +57,12 @@ final class PastModel {
   record Edit(long time, String key, Map<String, Tag> set, Set<String> removed, boolean deletes)
       implements Entry {}
 
-  /** What a revert changed in a row, which later reverts work out anew. */
-  record Mended(Edit edit) implements Entry {
-    @Override
-    public String key() {
-      return edit.key;
-    }
-
-    @Override
-    public long time() {
-      return edit.time;
-    }
-  }
-
-  /**
-   * Follows a build's edits, for one key. {@code own} is what its job did; null if it did nothing.
-   */
-  record Published(
-      long time, String key, long cut, boolean changedOnly, Edit own, Map<String, Tag> row)
-      implements Entry {}
+  /** A build, with what its job did to each row. */
+  private record Job(long cut, boolean changedOnly, List<Edit> own) {}
 
   /**
    * @param rows the whole table afterwards
-   * @param contested as {@code key/tag}, those that {@code --over-builds} decides. All must be
+   * @param contested as {@code key/tag}, those in doubt. All must be
    *     named. A row in doubt with no such tag is {@code key/}
    * @param barred the keys that stay wrong because their erasure stands
    */
@@ -106,11 +83,22 @@ final class PastModel {
   /** The changes since the key's last erasure, that included, and the versions that altered it. */
   record History(List<Change> changes, List<Integer> versions) {}
 
-  private record Version(long time, int logged, List<Entry> entries, List<Order> reverts) {}
+  /** A rollback has no job, and its target as its base. Nor has a revert, whose order is last. */
+  private record Version(
+      long time, int logged, List<Entry> entries, List<Order> reverts, Version base, Job job) {
+    Order order() {
+      return base != null && reverts.size() > base.reverts.size() ? reverts.getLast() : null;
+    }
+  }
+
+  /** Among names, it stands for any other, and for a row with no tags. */
+  private static final String ROW = "";
+
+  private static final List<String> NAMES = List.of(ROW, "a", "b", "n", "m");
 
   private final List<Change> log = new ArrayList<>();
   private final List<Version> versions =
-      new ArrayList<>(List.of(new Version(0, 0, List.of(), List.of())));
+      new ArrayList<>(List.of(new Version(0, 0, List.of(), List.of(), null, null)));
 
   void write(Change change) {
     log.add(change);
@@ -136,12 +124,8 @@ final class PastModel {
     List<Entry> entries = entries(base, _ -> true);
     var next = replay(rolled, time);
     entries.addAll(edits(time, replay(entries, time), next));
-    for (String key :
-        log.stream().filter(change -> change.time > cut).map(Change::key).distinct().toList()) {
-      Edit edit = own.stream().filter(each -> each.key.equals(key)).findAny().orElse(null);
-      entries.add(new Published(time, key, cut, changedOnly, edit, next.get(key)));
-    }
-    versions.add(new Version(time, log.size(), entries, base.reverts));
+    var job = new Job(cut, changedOnly, own);
+    versions.add(new Version(time, log.size(), entries, base.reverts, base, job));
   }
 
   private List<Edit> edits(
@@ -163,75 +147,188 @@ final class PastModel {
   /** Goes back to the version before, as a new one. */
   void rollBack(long time) {
     Version before = versions.get(versions.size() - 2);
-    versions.add(new Version(time, log.size(), entries(before, _ -> true), before.reverts));
+    versions.add(new Version(time, log.size(), entries(before, _ -> true), before.reverts, before, null));
   }
 
   /** Works out a revert of a period that includes both its ends. {@link #commit} then takes it. */
   Revert revert(long now, String writer, long since, long until, boolean overBuilds) {
     var order = new Order(now, writer, since, until, overBuilds);
-    var live = at(now);
-    var keeping = replay(without(new Order(now, writer, since, until, false)), now);
-    var overriding = replay(without(new Order(now, writer, since, until, true)), now);
-    var rows = overBuilds ? overriding : keeping;
-    var logged = log.stream().map(Change::key).collect(Collectors.toSet());
+    var rows = at(now);
     var contested = new TreeSet<String>();
     var barred = new TreeSet<String>();
-    for (String key :
-        union(logged, union(live.keySet(), union(keeping.keySet(), overriding.keySet())))) {
-      var kept = keeping.getOrDefault(key, Map.of());
-      var overridden = overriding.getOrDefault(key, Map.of());
+    for (String key : log.stream().filter(order::covers).map(Change::key).distinct().toList()) {
+      var replay = new Replay(key, order);
+      Map<String, Tag> mended = replay.mended(rows.get(key));
+      Set<String> doubted = replay.doubted();
       if (!isBarred(key)) {
-        union(kept.keySet(), overridden.keySet()).stream()
-            .filter(name -> !Objects.equals(kept.get(name), overridden.get(name)))
-            .forEach(name -> contested.add(key + "/" + name));
-        if (kept.equals(overridden)
-            && (keeping.containsKey(key) != overriding.containsKey(key) || hides(order, key))) {
-          contested.add(key + "/");
-        }
-      } else if (!Objects.equals(live.get(key), rows.get(key))) {
+        rows.compute(key, (_, _) -> mended);
+        doubted.forEach(name -> contested.add(key + "/" + name));
+      } else if (!Objects.equals(rows.get(key), mended) || !doubted.isEmpty()) {
         barred.add(key);
       }
     }
-    barred.forEach(key -> rows.compute(key, (_, _) -> live.get(key)));
     return new Revert(rows, contested, barred, order);
   }
 
-  /** Whether a change of this order hid a job's word, and no change that stays has settled it. */
-  private boolean hides(Order order, String key) {
-    List<Entry> entries = entries(versions.getLast(), _ -> true);
-    for (Change change : log) {
-      for (Entry entry : entries) {
-        if (order.covers(change)
-            && change.key.equals(key)
-            && change.op != Op.INCREMENT
-            && entry instanceof Published build
-            && build.key.equals(key)
-            && build.cut < change.time
-            && change.time < build.time
-            && hidden(change, build).stream().anyMatch(edit -> !isSettled(edit, change, order))) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
+  /** One row without void changes, from the first that any revert has. */
+  private final class Replay {
+    private final String key;
+    private final List<Order> orders;
+    private final Map<String, Map<String, Tag>> rows = new TreeMap<>();
 
-  private boolean isSettled(Edit hidden, Change by, Order order) {
-    Set<String> names = union(hidden.set.keySet(), hidden.removed);
-    for (Change later : log) {
-      if (later.key.equals(by.key)
-          && later.time > by.time
-          && reverts(order).stream().noneMatch(each -> each.covers(later))) {
-        switch (later.op) {
-          case PUT, DELETE, ERASE -> {
-            return true;
-          }
-          case SET, REMOVE -> names.removeAll(later.tags.keySet());
-          default -> {}
+    /** Since the last erasure. */
+    private final List<Change> changes = new ArrayList<>();
+
+    private final Set<String> doubted = new TreeSet<>();
+
+    /** The names that it has had cause to tell from {@link #ROW}. */
+    private final Set<String> seen = new TreeSet<>();
+
+    Replay(String key, Order order) {
+      this.key = key;
+      orders = reverts(order);
+      long start = log.stream().filter(this::isVoid).findFirst().orElseThrow().time;
+      var way = new ArrayList<Version>();
+      Version first = versions.getLast();
+      for (; first.time >= start || (first.base != null && first.job == null && first.order() == null); first = first.base) {
+        if (first.job != null || first.order() != null) {
+          way.addFirst(first);
         }
       }
+      rows.putAll(replay(entries(first, change -> change.time < start), start));
+      for (Change change : log) {
+        while (!way.isEmpty() && way.getFirst().time < change.time) {
+          follow(way.removeFirst());
+        }
+        if (change.time >= start && change.key.equals(key)) {
+          take(change);
+        }
+      }
+      way.forEach(this::follow);
+      expire(rows, key, order.time);
     }
-    return names.isEmpty() && by.op != Op.PUT && by.op != Op.DELETE;
+
+    private boolean isVoid(Change change) {
+      return orders.stream().anyMatch(order -> order.covers(change));
+    }
+
+    private static boolean replaces(Change change) {
+      return change.op == Op.PUT || change.op == Op.DELETE || change.op == Op.ERASE;
+    }
+
+    private static boolean touches(Change change, String name) {
+      return replaces(change) || change.tags.containsKey(name);
+    }
+
+    private void take(Change change) {
+      if (change.op == Op.ERASE) {
+        changes.clear();
+        seen.clear();
+      } else if (!replaces(change)) {
+        seen.addAll(change.tags.keySet());
+      }
+      changes.add(change);
+      if (!isVoid(change)) {
+        expire(rows, key, change.time);
+        apply(rows, change);
+        doubted.removeIf(name -> change.op != Op.INCREMENT && touches(change, name));
+      }
+    }
+
+    private void follow(Version version) {
+      expire(rows, key, version.time);
+      Predicate<Change> made = change -> change.time <= version.time;
+      Map<String, Tag> old = replay(entries(version.base, made), version.time).get(key);
+      Map<String, Tag> next = replay(entries(version, made), version.time).get(key);
+      Map<String, Tag> own = rows.get(key);
+      Edit edit =
+          version.job == null || !version.job.changedOnly
+              ? null
+              : version.job.own.stream().filter(one -> one.key.equals(key)).findAny().orElse(null);
+      Stream.of(old, next, own).filter(Objects::nonNull).forEach(row -> seen.addAll(row.keySet()));
+      if (edit != null && !edit.deletes) {
+        seen.addAll(union(edit.set.keySet(), edit.removed));
+      }
+      var tags = new TreeMap<>(Objects.requireNonNullElse(own, Map.<String, Tag>of()));
+      var taken = new TreeSet<String>();
+      for (String name : NAMES) {
+        if (hears(version, name, old, next, edit)
+            && !(orders.getLast().overBuilds && doubted.contains(name))) {
+          tags.compute(name, (_, _) -> next == null ? null : next.get(name));
+          taken.add(name);
+        }
+      }
+      boolean bare = next != null && (own != null || (taken.contains(ROW) && next.isEmpty()));
+      if (!taken.isEmpty()) {
+        rows.compute(key, (_, _) -> !tags.isEmpty() || bare ? tags : null);
+      }
+    }
+
+    /** Whether the version speaks for a tag, which is then in doubt if anything is pending. */
+    private boolean hears(
+        Version version, String name, Map<String, Tag> old, Map<String, Tag> next, Edit edit) {
+      List<Change> touching = changes.stream().filter(change -> touches(change, name)).toList();
+      long overwritten =
+          touching.stream()
+              .filter(change -> !isVoid(change) && change.op != Op.INCREMENT)
+              .mapToLong(Change::time)
+              .max()
+              .orElse(0);
+      List<Change> pending =
+          touching.stream()
+              .filter(change -> isVoid(change) && change.time > overwritten)
+              .filter(change -> version.reverts.stream().noneMatch(one -> one.covers(change)))
+              .toList();
+      boolean comes = old == null && next != null && next.isEmpty();
+      Job job = version.job;
+      boolean speaks;
+      if (job == null) {
+        speaks =
+            version.order().overBuilds
+                && doubted.contains(name)
+                && touching.stream().anyMatch(version.order()::covers);
+      } else if (overwritten > job.cut) {
+        speaks = false;
+      } else if (job.changedOnly) {
+        Set<String> names = edit == null ? Set.of() : union(edit.set.keySet(), edit.removed);
+        speaks =
+            edit != null
+                && (edit.deletes
+                    || names.contains(name)
+                    || (!seen.contains(name) && (comes || names.isEmpty())));
+      } else {
+        speaks =
+            (old != null && next == null)
+                || (comes && !seen.contains(name))
+                || !Objects.equals(
+                    old == null ? null : old.get(name), next == null ? null : next.get(name))
+                || pending.stream().anyMatch(one -> one.time > job.cut && one.op != Op.INCREMENT);
+      }
+      if (speaks && pending.isEmpty()) {
+        doubted.remove(name);
+      } else if (speaks) {
+        doubted.add(name);
+      }
+      return speaks;
+    }
+
+    private boolean isOwn(String name) {
+      return changes.stream().anyMatch(one -> orders.getLast().covers(one) && touches(one, name));
+    }
+
+    Map<String, Tag> mended(Map<String, Tag> live) {
+      Map<String, Tag> right = rows.getOrDefault(key, Map.of());
+      var tags = new TreeMap<>(Objects.requireNonNullElse(live, Map.<String, Tag>of()));
+      seen.addAll(union(tags.keySet(), right.keySet()));
+      NAMES.stream().filter(this::isOwn).forEach(name -> tags.compute(name, (_, _) -> right.get(name)));
+      return tags.isEmpty() && !rows.containsKey(key) ? null : tags;
+    }
+
+    Set<String> doubted() {
+      Set<String> own = doubted.stream().filter(this::isOwn).collect(Collectors.toSet());
+      Set<String> tags = own.stream().filter(seen::contains).collect(Collectors.toSet());
+      return tags.isEmpty() && own.contains(ROW) ? Set.of(ROW) : tags;
+    }
   }
 
   /** Whether it covers a change that no revert of the newest version has. */
@@ -244,8 +341,8 @@ final class PastModel {
 
   void commit(long time, Revert revert) {
     List<Entry> entries = entries(versions.getLast(), _ -> true);
-    edits(time, at(time), revert.rows).forEach(edit -> entries.add(new Mended(edit)));
-    versions.add(new Version(time, log.size(), entries, reverts(revert.order)));
+    edits(time, at(time), revert.rows).forEach(entries::add);
+    versions.add(new Version(time, log.size(), entries, reverts(revert.order), versions.getLast(), null));
   }
 
   private List<Order> reverts(Order next) {
@@ -301,80 +398,6 @@ final class PastModel {
     return entries;
   }
 
-  /** The newest version's entries, with the rows that this order touches worked out anew. */
-  private List<Entry> without(Order order) {
-    Set<String> keys =
-        log.stream().filter(order::covers).map(Change::key).collect(Collectors.toSet());
-    long start = startOf(order);
-    var leftOut = new LinkedHashMap<Change, Order>();
-    var kept = new ArrayList<Entry>();
-    for (Entry entry : entries(versions.getLast(), _ -> true)) {
-      // A build that came after a revert was made from rows that it had mended.
-      var open = new LinkedHashMap<>(leftOut);
-      open.entrySet()
-          .removeIf(each ->
-              !each.getKey().key.equals(entry.key()) || each.getValue().time < entry.time());
-      switch (entry) {
-        case Entry other when !keys.contains(other.key()) -> kept.add(other);
-        case Change change -> {
-          if (change.op == Op.ERASE) {
-            leftOut.keySet().removeAll(open.keySet());
-          }
-          reverts(order).reversed().stream()
-              .filter(each -> each.covers(change))
-              .filter(each -> each.time >= start || !isBarred(change.key, each.time))
-              .findFirst()
-              .ifPresentOrElse(latest -> leftOut.put(change, latest), () -> kept.add(change));
-        }
-        case Published build ->
-            open.forEach((change, by) -> {
-              if (!by.overBuilds && change.time > build.cut && change.op != Op.INCREMENT) {
-                kept.addAll(hidden(change, build));
-              }
-            });
-        case Edit edit -> {
-          open.values().removeIf(by -> !by.overBuilds);
-          kept.addAll(overridden(edit, open.keySet()));
-        }
-        case Mended _ -> {}
-      }
-    }
-    return kept;
-  }
-
-  /** The time of the first change that this order, or a revert since that change, leaves out. */
-  private long startOf(Order order) {
-    long start = order.time;
-    for (Order each : reverts(order).reversed()) {
-      if (each.time >= start) {
-        start = log.stream().filter(each::covers).mapToLong(Change::time).reduce(start, Math::min);
-      }
-    }
-    return start;
-  }
-
-  /** What is left of a build's edit without the tags that these changes touch. */
-  private List<Edit> overridden(Edit edit, Set<Change> changes) {
-    var set = new TreeMap<>(edit.set);
-    var removed = new TreeSet<>(edit.removed);
-    for (Change change : changes) {
-      set.keySet().removeAll(touched(change));
-      removed.removeAll(touched(change));
-    }
-    return set.isEmpty() && removed.isEmpty() && !edit.set.isEmpty()
-        ? List.of()
-        : List.of(new Edit(edit.time, edit.key, set, removed, edit.deletes));
-  }
-
-  private Set<String> touched(Change change) {
-    if (change.op != Op.PUT && change.op != Op.DELETE) {
-      return change.tags.keySet();
-    }
-    var before =
-        replay(entries(liveAt(change.time), other -> other.time < change.time), change.time);
-    return union(change.tags.keySet(), before.getOrDefault(change.key, Map.of()).keySet());
-  }
-
   private Version liveAt(long time) {
     return versions.stream().filter(one -> one.time <= time).toList().getLast();
   }
@@ -391,31 +414,11 @@ final class PastModel {
     return names;
   }
 
-  /**
-   * Leaves as the build's version has it whatever this change may have hidden of the job's work.
-   */
-  private List<Edit> hidden(Change change, Published build) {
-    boolean wholeRow = change.op == Op.PUT || change.op == Op.DELETE;
-    var names = new TreeSet<>(change.tags.keySet());
-    if (wholeRow) {
-      names.addAll(allNames());
-    } else if (build.changedOnly && build.own != null && !build.own.deletes) {
-      names.retainAll(union(build.own.set.keySet(), build.own.removed));
-    }
-    if (names.isEmpty() || (build.changedOnly && build.own == null)) {
-      return List.of();
-    }
-    var set = new TreeMap<>(Objects.requireNonNullElse(build.row, Map.<String, Tag>of()));
-    set.keySet().retainAll(names);
-    names.removeAll(set.keySet());
-    return List.of(new Edit(build.time, build.key, set, names, build.row == null));
-  }
-
   private static Map<String, Map<String, Tag>> replay(List<Entry> entries, long time) {
     var rows = new TreeMap<String, Map<String, Tag>>();
     for (Entry entry : entries) {
       expire(rows, entry.key(), entry.time());
-      apply(rows, entry instanceof Mended(Edit edit) ? edit : entry);
+      apply(rows, entry);
     }
     List.copyOf(rows.keySet()).forEach(key -> expire(rows, key, time));
     return rows;
@@ -441,7 +444,6 @@ final class PastModel {
             yield !edit.deletes || !row.isEmpty();
           }
           case Change change -> apply(row, change, existed);
-          case Published _, Mended _ -> existed;
         };
     if (!exists) {
       rows.remove(entry.key());

@@ -21,7 +21,7 @@ final class PastStory {
 
     void rollBack(long time);
 
-    /** It makes a version unless the rows stay as they are and earlier ones cover its changes. */
+    /** It makes a version unless it changes no row, ends no doubt and voids nothing new. */
     void revert(
         long now,
         String writer,
@@ -143,7 +143,7 @@ final class PastStory {
     boolean overBuilds = random.nextInt(3) == 0;
     PastModel.Revert expected = model.revert(++now, writer, since, until, overBuilds);
     subject.revert(now, writer, since, until, overBuilds, expected);
-    if (!expected.rows().equals(model.at(now)) || model.isNew(expected.order())) {
+    if (!expected.rows().equals(model.at(now)) || model.isNew(expected.order()) || (overBuilds && !expected.contested().isEmpty())) {
       model.commit(now, expected);
       canRollBack = true;
     }

@@ -98,9 +98,20 @@ class RevertUnderUnknownStampTest extends ExpiringStory {
     pass(10);
 
     assertThat(revert().contestedSamples())
-        .containsExactly(new RevertReport.Place("\"k\"", RevertReport.Place.ROW));
+        .containsExactly(new RevertReport.Place("\"k\"", "\"a\""));
     write(Change.setTags("k", Map.of("a", "later")));
     assertThat(revert().contested()).isZero();
+  }
+
+  @Test
+  void aTagThatAnIncrementWouldNotFitIsLeftAndNamed() throws IOException {
+    var number = Change.setTags("k", Map.of("a", "1"));
+    origin.write(List.of(Write.of(List.of(number)).at(now).by("etl")));
+    write(Change.increment("k", "a", 1));
+    pass(10);
+
+    assertThat(revert().barredSamples()).containsExactly("\"k\"");
+    assertThat(revert().rows()).isZero();
   }
 
   @Test

@@ -11,7 +11,7 @@ import java.util.Objects;
  * @param contested how many tags a later build has changed too, or may have, which {@code
  *     over_builds} decides
  * @param contestedRows how many rows have those
- * @param barred how many keys stay as they are because their erasure stands
+ * @param barred how many keys are left because their erasure stands, or other changes would not fit
  * @param readAgain the sources of those changes, if the nightly job reads sources itself
  * @param needsVersion whether a row differs, or no earlier revert has recorded those changes. A job
  *     that lacks them is refused only by that record

@@ -237,7 +237,7 @@ public final class RevertCommand extends Action {
 
   private String contested(RevertReport report) {
     String which =
-        "a later build has changed %,d of their tags too, or may have, as the writer overwrote them while its job ran"
+        "a later version gave %,d of their tags a value that may owe something to the writer, or that the writer hid"
             .formatted(report.contested());
     return (overBuilds
                 ? "%,d rows go back to values from before a build: %s."
@@ -250,7 +250,7 @@ public final class RevertCommand extends Action {
   }
 
   private static String barred(RevertReport report) {
-    return "NOT MENDED: %,d erased keys have been written since their erasure, and take no build. Erase them again, or correct them by writes. Among them: %s"
+    return "NOT MENDED: %,d rows take no build, as their erasure stands or other writers' changes would not fit them. Erase them again, or correct them by writes. Among them: %s"
         .formatted(report.barred(), String.join(", ", report.barredSamples()));
   }
 

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -25,11 +26,14 @@ public final class Suspects {
   private static final int PAGE_BITS = 20;
 
   /** The position and the key's hash of each change, in turn. */
-  private record Found(long[] changes, Set<String> sources) {}
+  private record Found(long[] changes, Map<String, Long> firstOffsets) {}
 
   private final Map<Long, BitSet> positions = new HashMap<>();
   private final @Nullable KeyFilter keys;
-  public final Set<String> sources = new TreeSet<>();
+
+  /** By source. */
+  public final Map<String, Long> firstOffsets = new TreeMap<>();
+
   public long count;
 
   /** The position before the first. */
@@ -38,23 +42,27 @@ public final class Suspects {
   /** That of the last. */
   public long through;
 
-  /** No erasure is among them, as none is ever taken back. {@code keys} takes theirs. */
-  public Suspects(Reverted wanted, @Nullable KeyFilter keys, RowSite site, Job job) {
+  /**
+   * Finds those after a position. No erasure is among them, as none is ever taken back. {@code
+   * keys} takes theirs.
+   */
+  public Suspects(Reverted wanted, long from, @Nullable KeyFilter keys, RowSite site, Job job) {
     this.keys = keys;
+    long start = Math.max(from, wanted.after());
     site.workers()
         .eachStretch(
             job,
             site.log(),
-            wanted.after(),
+            start,
             wanted.through(),
-            batches -> find(batches, wanted::covers, wanted.after(), wanted.through()),
+            batches -> find(batches, wanted::covers, start, wanted.through()),
             this::add);
   }
 
   private static Found find(
       List<Batch> batches, Predicate<WriteHead> wanted, long from, long through) {
     LongStream.Builder changes = LongStream.builder();
-    var sources = new HashSet<String>();
+    var firstOffsets = new HashMap<String, Long>();
     for (Batch whole : batches) {
       var batch = BatchIndex.of(whole);
       for (int i = 0; i < batch.size(); i++) {
@@ -65,11 +73,14 @@ public final class Suspects {
             && batch.op(i) != Change.Op.SWEEP
             && wanted.test(batch.write(i))) {
           changes.add(position).add(batch.keyHash(i));
-          sources.add(batch.write(i).source());
+          String source = batch.write(i).source();
+          if (!source.isEmpty()) {
+            firstOffsets.merge(source, batch.offset(i), Math::min);
+          }
         }
       }
     }
-    return new Found(changes.build().toArray(), sources);
+    return new Found(changes.build().toArray(), firstOffsets);
   }
 
   private void add(Found found) {
@@ -83,7 +94,7 @@ public final class Suspects {
       after = Math.min(after, position - 1);
       count++;
     }
-    found.sources.stream().filter(source -> !source.isEmpty()).forEach(sources::add);
+    found.firstOffsets.forEach((source, offset) -> firstOffsets.merge(source, offset, Math::min));
   }
 
   private static int inPage(long position) {

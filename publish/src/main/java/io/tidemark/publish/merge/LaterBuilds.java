@@ -289,10 +289,18 @@ public final class LaterBuilds implements AutoCloseable {
             tags.put(name, value);
           }
         });
-    var merged = new Tags.Builder();
+    return encode(tags);
+  }
+
+  private static Tags encode(Map<ByteBuffer, Value> tags) {
+    var encoded = new Tags.Builder();
     tags.forEach((name, value) ->
-        merged.put(Counters.bytes(name), Counters.bytes(value.bytes), value.deadline));
-    return merged.build();
+        encoded.put(Counters.bytes(name), Counters.bytes(value.bytes), value.deadline));
+    return encoded.build();
+  }
+
+  static EncodedRow row(EncodedRow key, Map<ByteBuffer, Value> tags) {
+    return EncodedRow.of(key.key(), encode(tags));
   }
 
   public static Map<ByteBuffer, Value> tags(@Nullable EncodedRow row) {

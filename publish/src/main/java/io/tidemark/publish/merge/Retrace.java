@@ -5,8 +5,6 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
 import io.tidemark.core.RowChunk;
-import io.tidemark.core.version.VersionChain;
-import io.tidemark.origin.control.Basis;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.log.Logged;
 import io.tidemark.publish.roll.DeltaChunk;
@@ -22,130 +20,96 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows some keys from a position through the log and through the builds since, beside what they
- * would be without some of the changes. Safe on any thread.
+ * Follows the keys of some changes through the log and through the versions since, beside what they
+ * would be without those or any other void change. Safe on any thread.
  */
 public final class Retrace implements Closeable {
-  /**
-   * From this position on, the rows are those of another chain.
-   *
-   * @param isDelta whether that chain's last link leads there from the rows so far
-   * @param basis the build's, which says what its job had not seen. Null if that is not known, so
-   *     that any earlier overwrite may have hidden its values
-   * @param isUndo whether it only made up for changes that are left out here anyway
-   */
-  public record Step(
-      long position, VersionChain chain, boolean isDelta, @Nullable Basis basis, boolean isUndo) {
-    /** Whether the change was applied on top of the job's rows, and so may have hidden them. */
-    private boolean wasUnder(Logged logged) {
-      if (isUndo || logged.change().op() == Change.Op.INCREMENT) {
-        return false;
-      } else if (basis == null) {
-        return true;
-      }
-      Long held = basis.offsets() == null ? null : basis.offsets().get(logged.source());
-      return logged.position() > (basis.isChangedOnly() ? basis.at() : basis.first())
-          && (held == null || logged.source().isEmpty() || logged.offset() > held);
-    }
-  }
+  /** The changes that a revert leaves out, by their positions. */
+  public record Undo(long version, LongPredicate changes, boolean overBuilds) {}
 
   /**
-   * Changes that are left out, by their positions.
+   * What one key comes to.
    *
-   * @param position where they were taken back, after which builds have not had them
-   * @param overBuilds whether they were also taken back where a build had changed the same tag
-   */
-  public record Undo(LongPredicate changes, long position, boolean overBuilds) {}
-
-  /**
-   * What the keys of one partition come to.
-   *
-   * @param keeping without those changes, where a later build's word stands
-   * @param overriding the same where it does not, for the tags that those changes touched
-   * @param hidden whether those changes may have hidden a job's values in a row
+   * @param doubted the names of the tags in doubt; none if only the row is, and null if nothing is
+   * @param misfit whether a tag is not mended, as an increment would not fit it
    */
   public record Outcome(
-      Collection<EncodedRow> keys,
-      Rows actual,
-      Rows keeping,
-      Rows overriding,
-      Predicate<EncodedRow> hidden) {}
+      EncodedRow key,
+      @Nullable EncodedRow actual,
+      @Nullable EncodedRow mended,
+      @Nullable List<byte[]> doubted,
+      boolean misfit) {}
+
+  /** What a step is read from: its delta or else its chain, and any edits. */
+  private record Stored(
+      long time,
+      @Nullable StoredChunks<DeltaChunk> delta,
+      @Nullable StoredChain chain,
+      @Nullable StoredChunks<DeltaChunk> edits) {}
 
   private final List<Step> steps;
   private final long after;
   private final long through;
-  private final LongPredicate leftOut;
+  private final Undo own;
   private final List<Undo> earlier;
   private final ArrayDeque<AutoCloseable> open = new ArrayDeque<>();
   private final RollForward log;
   private final StoredChain start;
-  private final Map<Step, StoredChain> chains = new HashMap<>();
-  private final Map<Step, StoredChunks<DeltaChunk>> deltas = new HashMap<>();
-  private final Map<Step, StoredChunks<DeltaChunk>> edits = new HashMap<>();
-  private final Map<Step, Long> times = new HashMap<>();
+  private final List<Stored> stored = new ArrayList<>();
 
   /**
-   * @param site its log is sifted for the keys of the changes that are left out
+   * @param site its log is sifted for the keys of the revert's own changes
    * @param steps the first gives the rows to start from
-   * @param leftOut goes by the changes' positions, none of which is before the first step
-   * @param earlier what the reverts among the steps left out
+   * @param own none of its changes is before the first step, and its version is past the last
+   * @param earlier the reverts that stand
    */
   public Retrace(
-      BuildSite site,
-      List<Step> steps,
-      long through,
-      LongPredicate leftOut,
-      List<Undo> earlier,
-      Job job)
+      BuildSite site, List<Step> steps, long through, Undo own, List<Undo> earlier, Job job)
       throws IOException {
     this.steps = steps.subList(1, steps.size());
     this.through = through;
-    this.leftOut = leftOut;
+    this.own = own;
     this.earlier = earlier;
-    after = steps.getFirst().position;
+    after = steps.getFirst().position();
     try {
-      start = opened(StoredChain.at(site, steps.getFirst().chain, after, job));
+      start = opened(StoredChain.at(site, steps.getFirst().chain(), after, job));
       log = opened(new RollForward(site, after));
       log.extend(through, job);
       for (Step step : this.steps) {
-        times.put(step, site.log().timeAt(step.position));
-        Transfer record = step.basis == null || step.isUndo ? null : step.basis.edits();
-        if (record != null && !site.versions().isLost(record.manifest())) {
-          edits.put(
-              step,
-              opened(
-                  new StoredChunks<>(
-                      site, record.manifest(), Chunks.Fetch.TABLE, job, DeltaChunk::unpack)));
-        }
-        if (step.isDelta) {
-          deltas.put(
-              step,
-              opened(
-                  new StoredChunks<>(
-                      site,
-                      step.chain.last().manifest(),
-                      Chunks.Fetch.TABLE,
-                      job,
-                      DeltaChunk::unpack)));
-        } else {
-          chains.put(step, opened(StoredChain.at(site, step.chain, step.position, job)));
-        }
+        Transfer edits = step.basis() == null ? null : step.basis().edits();
+        stored.add(
+            new Stored(
+                site.log().timeAt(step.position()),
+                open(step.delta(), site, job),
+                step.delta() != null
+                    ? null
+                    : opened(StoredChain.at(site, step.chain(), step.position(), job)),
+                edits == null || site.versions().isLost(edits.manifest())
+                    ? null
+                    : open(edits, site, job)));
       }
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  private @Nullable StoredChunks<DeltaChunk> open(@Nullable Transfer delta, BuildSite site, Job job) {
+    return delta == null
+        ? null
+        : opened(
+            new StoredChunks<>(
+                site, delta.manifest(), Chunks.Fetch.TABLE, job, DeltaChunk::unpack));
   }
 
   private <T extends AutoCloseable> T opened(T part) {
@@ -162,31 +126,27 @@ public final class Retrace implements Closeable {
         .plus(log.weight());
   }
 
-  /** The Unix second of the last position. */
-  public long time() {
-    return log.time();
-  }
-
-  public Outcome read(int partition) {
+  /** Gives the rows as they read at the last position. */
+  public List<Outcome> read(int partition) {
     var keys = new Keys();
-    log.addSiftedKeys(partition, logged -> leftOut.test(logged.position()), keys);
-    var walk = new Walk(partition, keys);
-    if (!keys.isEmpty()) {
-      log.stretch(partition, keys).forEachPiece(walk::take);
-      walk.stepBefore(Long.MAX_VALUE);
-      walk.sweepThrough(through);
+    log.addSiftedKeys(partition, logged -> own.changes.test(logged.position()), keys);
+    if (keys.isEmpty()) {
+      return List.of();
     }
-    return new Outcome(
-        keys.all(), walk.actual, walk.keeping.rows, walk.overriding.rows, walk.hidden::anyIn);
+    var walk = new Walk(partition, keys);
+    log.stretch(partition, keys).forEachPiece(walk::take);
+    walk.stepBefore(Long.MAX_VALUE);
+    walk.sweepThrough(through);
+    return keys.all().stream().map(walk::outcome).toList();
   }
 
   private final class Walk {
     private final int partition;
     private final Keys keys;
-    private final Shadow keeping;
-    private final Shadow overriding;
-    private final HiddenValues hidden = new HiddenValues();
-    private final List<Logged> waiting = new ArrayList<>();
+    private final Map<EncodedRow, Shadow> shadows = new HashMap<>();
+    private final List<Change> waiting = new ArrayList<>();
+    private final List<Logged> waitingValid = new ArrayList<>();
+    private final Rows replayed;
     private Rows actual;
     private int next;
     private long swept = after;
@@ -195,8 +155,7 @@ public final class Retrace implements Closeable {
       this.partition = partition;
       this.keys = keys;
       actual = start.read(partition, keys);
-      keeping = new Shadow(copy());
-      overriding = new Shadow(copy());
+      replayed = copy();
     }
 
     private Rows copy() {
@@ -205,66 +164,63 @@ public final class Retrace implements Closeable {
       return copy;
     }
 
+    private Shadow shadow(EncodedRow key) {
+      return shadows.computeIfAbsent(key, _ -> new Shadow(key, own.overBuilds));
+    }
+
     void take(List<Logged> piece) {
       for (Logged logged : piece) {
         stepBefore(logged.position());
-        if (logged.change().op() == Change.Op.ERASE) {
-          keeping.forget(logged.change());
-          overriding.forget(logged.change());
-        } else if (leftOut.test(logged.position())) {
-          note(logged, keeping, new Undo(leftOut, Long.MAX_VALUE, false));
-          note(logged, overriding, new Undo(leftOut, Long.MAX_VALUE, true));
-          IntStream.range(next, steps.size())
-              .filter(step -> steps.get(step).wasUnder(logged))
-              .forEach(step -> hidden.hide(logged.change(), step));
+        Shadow shadow = shadow(EncodedRow.ofKey(logged.change().key()));
+        Shadow.Voided voided = voided(logged);
+        if (voided == null) {
+          shadow.takeValid(logged);
+          waitingValid.add(logged);
+        } else {
+          shadow.takeVoid(logged.change(), voided);
         }
-        for (Undo undo : earlier) {
-          if (undo.changes.test(logged.position())) {
-            note(logged, keeping, undo);
-            note(logged, overriding, undo);
-          }
-        }
-        if (stays(logged)) {
-          hidden.overwrite(logged.change());
-        }
-        waiting.add(logged);
+        waiting.add(logged.change());
       }
       applyWaiting();
     }
 
-    private void note(Logged logged, Shadow shadow, Undo undo) {
-      if (next < steps.size() && undo.overBuilds) {
-        Change change = logged.change();
-        if (change.op().replaces()) {
-          applyWaiting();
-        }
-        shadow.spare(
-            change,
-            change.op().replaces()
-                ? actual.at(EncodedRow.ofKey(change.key()), change.time())
-                : null,
-            undo.position);
+    /** Null if the change is valid. */
+    private Shadow.@Nullable Voided voided(Logged logged) {
+      boolean isOwn = own.changes.test(logged.position());
+      List<Undo> undone =
+          earlier.stream().filter(undo -> undo.changes.test(logged.position())).toList();
+      if (!isOwn && undone.isEmpty()) {
+        return null;
       }
-      for (int i = next;
-          !undo.overBuilds && i < steps.size() && steps.get(i).position < undo.position;
-          i++) {
-        if (steps.get(i).wasUnder(logged)) {
-          shadow.doubt(logged.change(), i);
+      long voidFrom = undone.stream().mapToLong(Undo::version).min().orElse(own.version);
+      boolean overwrites = logged.change().op() != Change.Op.INCREMENT;
+      var hides = new BitSet();
+      var overridden = new BitSet();
+      for (int i = next; i < steps.size(); i++) {
+        Step step = steps.get(i);
+        hides.set(i, overwrites && step.version() < voidFrom && step.mayLack(logged));
+        for (Undo undo : undone) {
+          if (undo.overBuilds && undo.version == step.version()) {
+            overridden.set(i);
+          }
         }
       }
-    }
-
-    private boolean stays(Logged logged) {
-      return !leftOut.test(logged.position())
-          && earlier.stream().noneMatch(undo -> undo.changes.test(logged.position()));
+      return new Shadow.Voided(voidFrom, hides, overridden, isOwn);
     }
 
     private void applyWaiting() {
-      actual.apply(waiting.stream().map(Logged::change).toList());
-      List<Change> others = waiting.stream().filter(this::stays).map(Logged::change).toList();
-      keeping.rows.apply(others);
-      overriding.rows.apply(others);
+      actual.apply(waiting);
+      var amiss = new IdentityHashMap<Change, Boolean>();
+      replayed.apply(
+          waitingValid.stream().map(Logged::change).toList(),
+          (changes, _) -> amiss.put(changes.getLast(), true));
+      for (Logged logged : amiss.isEmpty() ? List.<Logged>of() : waitingValid) {
+        if (logged.change().op() == Change.Op.INCREMENT && amiss.containsKey(logged.change())) {
+          shadow(EncodedRow.ofKey(logged.change().key())).noteMisfit(logged);
+        }
+      }
       waiting.clear();
+      waitingValid.clear();
     }
 
     void sweepThrough(long position) {
@@ -273,55 +229,53 @@ public final class Retrace implements Closeable {
     }
 
     void stepBefore(long position) {
-      for (; next < steps.size() && steps.get(next).position < position; next++) {
+      for (; next < steps.size() && steps.get(next).position() < position; next++) {
         Step step = steps.get(next);
+        Stored from = stored.get(next);
         applyWaiting();
-        sweepThrough(step.position);
+        sweepThrough(step.position());
         Rows before = copy();
-        if (step.isDelta) {
-          Objects.requireNonNull(deltas.get(step))
-              .read(partition)
-              .forEach(chunk -> chunk.applyTo(partition, actual));
+        if (from.delta != null) {
+          from.delta.read(partition).forEach(chunk -> chunk.applyTo(partition, actual));
         } else {
-          actual = Objects.requireNonNull(chains.get(step)).read(partition, keys);
+          actual = Objects.requireNonNull(from.chain).read(partition, keys);
         }
-        if (!step.isUndo) {
-          var build =
-              new Shadow.Build(
-                  next,
-                  step.position,
-                  Objects.requireNonNull(times.get(step)),
-                  before,
-                  actual,
-                  edited(step));
-          hidden.follow(build);
-          for (EncodedRow key : keys.all()) {
-            keeping.follow(build, key);
-            overriding.follow(build, key);
-          }
-        }
+        var version =
+            new Shadow.Version(
+                next,
+                step,
+                from.time,
+                before,
+                actual,
+                from.edits == null ? null : edited(from.edits));
+        keys.all().forEach(key -> shadow(key).follow(version, replayed));
       }
     }
 
-    /** What the job of a build of changed rows says that it changed; null if it may be anything. */
-    private @Nullable Map<EncodedRow, Shadow.Touched> edited(Step step) {
-      StoredChunks<DeltaChunk> record = edits.get(step);
-      if (record == null) {
-        return null;
-      }
-      var edited = new HashMap<EncodedRow, Shadow.Touched>();
+    /** A whole row with no edit before it marks the deletion of a row that was absent. */
+    private Map<EncodedRow, Shadow.Edited> edited(StoredChunks<DeltaChunk> record) {
+      var edited = new HashMap<EncodedRow, Shadow.Edited>();
       for (DeltaChunk chunk : record.read(partition, keys)) {
         chunk.forEach(
             partition,
             (entry, row) -> {
-              if (keys.contains(row) && !BuildEdits.isWholeRow(entry)) {
-                edited
-                    .computeIfAbsent(row, _ -> new Shadow.Touched())
-                    .add(entry.kind() == RowChunk.Kind.TOMBSTONE, row.tags());
+              if (keys.contains(row)) {
+                edited.computeIfAbsent(
+                    row,
+                    _ ->
+                        new Shadow.Edited(
+                            LaterBuilds.tags(row).keySet(), entry.kind() != RowChunk.Kind.ROW));
               }
             });
       }
       return edited;
+    }
+
+    Outcome outcome(EncodedRow key) {
+      Shadow shadow = shadow(key);
+      EncodedRow row = actual.at(key, log.time());
+      EncodedRow mended = shadow.mended(row, replayed.at(key, log.time()));
+      return new Outcome(key, row, mended, shadow.doubted(), shadow.hasMisfit());
     }
   }
 

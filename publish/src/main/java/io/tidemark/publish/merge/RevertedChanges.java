@@ -38,7 +38,7 @@ final class RevertedChanges {
       if (all != null && all.through() > first) {
         long after = Math.max(all.after(), first);
         var late = new Reverted(all.writer(), all.sources(), after, all.through(), false);
-        reverts.add(new Revert(build, new Suspects(late, null, site, job)));
+        reverts.add(new Revert(build, new Suspects(late, 0, null, site, job)));
       }
     }
   }

@@ -2,165 +2,240 @@ package io.tidemark.publish.merge;
 
 import io.tidemark.core.Change;
 import io.tidemark.core.TagCursor;
-import io.tidemark.core.Tags;
+import io.tidemark.publish.log.Logged;
+import io.tidemark.publish.merge.LaterBuilds.Value;
 import io.tidemark.publish.rows.EncodedRow;
 import io.tidemark.publish.rows.Rows;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Some rows as they would be without some changes, and what later builds make of that. */
+/**
+ * Decides, tag by tag, what later versions make of one row that is replayed without void changes.
+ *
+ * <p>A void change is <em>pending</em> at a version if it follows the tag's last valid overwrite,
+ * and was not yet void there. A version that <em>speaks</em> for a tag gives it the stored value.
+ * If a change was pending, that value may owe something to it, so the tag is <em>in doubt</em>
+ * until a valid overwrite, or a version that speaks with nothing pending.
+ */
 final class Shadow {
-  /** Some tags of one row, or all of it. */
-  static final class Touched {
-    private final Set<ByteBuffer> names = new HashSet<>();
-    private boolean whole;
+  /**
+   * What a void change is to the steps that follow it.
+   *
+   * @param voidFrom the first version in which it is void
+   * @param hides the steps whose jobs' values it may have overwritten
+   * @param overridden the steps that reverted it with {@code --over-builds}
+   * @param own whether the revert in hand takes it back
+   */
+  record Voided(long voidFrom, BitSet hides, BitSet overridden, boolean own) {}
 
-    void add(boolean all, TagCursor tags) {
-      whole |= all;
-      while (!whole && tags.next()) {
-        names.add(ByteBuffer.wrap(tags.name()));
-      }
-    }
-
-    void remove(TagCursor tags) {
-      while (tags.next()) {
-        names.remove(ByteBuffer.wrap(tags.name()));
-      }
-    }
-
-    boolean any() {
-      return whole || !names.isEmpty();
-    }
-
-    private boolean has(ByteBuffer name) {
-      return whole || names.contains(name);
-    }
-  }
+  /** The edits of one row by a build of changed rows. {@code whole} if it deleted the row. */
+  record Edited(Set<ByteBuffer> names, boolean whole) {}
 
   /**
-   * A build, as the two versions differ at its position.
+   * A step, with the rows before and after it.
    *
-   * @param edited what its job changed; null if that is not known
+   * @param time that of its position
+   * @param edits by key; null unless it is a build of changed rows that still has them
    */
-  record Build(
-      int step,
-      long position,
+  record Version(
+      int index,
+      Step step,
       long time,
       Rows before,
       Rows after,
-      @Nullable Map<EncodedRow, Touched> edited) {
-    /** Narrows these tags to those that its job may have changed; null if it left the row alone. */
-    @Nullable Touched mayHaveChanged(EncodedRow key, Touched tags) {
-      if (edited == null) {
-        return tags;
-      }
-      Touched own = edited.get(key);
-      if (own != null && !tags.whole) {
-        tags.names.removeIf(name -> !own.has(name));
-      }
-      return own == null ? null : tags;
+      @Nullable Map<EncodedRow, Edited> edits) {
+    private boolean isOfUnknownOrigin() {
+      return step.reverted() == null
+          && (step.basis() == null || (step.basis().isChangedOnly() && edits == null));
     }
   }
 
-  final Rows rows;
+  private static final class Tag {
+    private final BitSet hiddenIn = new BitSet(0);
+    private final BitSet overriddenIn = new BitSet(0);
+    private @Nullable Logged overwrite;
 
-  /** By key, the tags in which no build has a say that came before a position. */
-  private final Map<EncodedRow, Map<Long, Touched>> spared = new HashMap<>();
+    /** A change is pending at the versions below this. */
+    private long pendingBelow;
 
-  /** By key, the tags whose values in the build of a step were overwritten, and never stored. */
-  private final Map<EncodedRow, Map<Integer, Touched>> doubted = new HashMap<>();
+    private boolean everVoid;
+    private boolean own;
+    private boolean doubted;
+    private boolean misfit;
 
-  Shadow(Rows rows) {
-    this.rows = rows;
-  }
+    Tag copy() {
+      var copy = new Tag();
+      copy.hiddenIn.or(hiddenIn);
+      copy.overriddenIn.or(overriddenIn);
+      copy.overwrite = overwrite;
+      copy.pendingBelow = pendingBelow;
+      copy.everVoid = everVoid;
+      copy.own = own;
+      copy.doubted = doubted;
+      return copy;
+    }
 
-  /** {@code found} is the row that the change met, of which a put or delete took every tag. */
-  void spare(Change change, @Nullable EncodedRow found, long before) {
-    Touched touched = touched(spared, change, before);
-    touched.add(false, change.tags().cursor());
-    if (found != null && change.op().replaces()) {
-      touched.add(false, found.tags());
+    void take(Voided change) {
+      pendingBelow = Math.max(pendingBelow, change.voidFrom);
+      hiddenIn.or(change.hides);
+      overriddenIn.or(change.overridden);
+      everVoid = true;
+      own |= change.own;
+    }
+
+    void overwrite(Logged valid) {
+      overwrite = valid;
+      pendingBelow = 0;
+      hiddenIn.clear();
+      doubted = false;
+      misfit = false;
+    }
+
+    /** Says whether the version speaks for it, and if so notes whether that leaves a doubt. */
+    boolean hear(Version version, boolean changed, boolean edited) {
+      boolean pending = version.step.version() < pendingBelow;
+      boolean speaks;
+      if (version.isOfUnknownOrigin()) {
+        pending = everVoid;
+        speaks = pending || changed;
+      } else if (version.step.reverted() != null) {
+        speaks = doubted && overriddenIn.get(version.index);
+      } else if (overwrite != null && version.step.lacks(overwrite)) {
+        speaks = false;
+      } else {
+        speaks = version.edits != null ? edited : changed || hiddenIn.get(version.index);
+      }
+      doubted = speaks ? pending : doubted;
+      return speaks;
     }
   }
 
-  void doubt(Change change, int step) {
-    touched(doubted, change, step).add(change.op().replaces(), change.tags().cursor());
+  private final EncodedRow key;
+  private final boolean overBuilds;
+  private final Map<ByteBuffer, Tag> named = new HashMap<>();
+
+  /** Stands for every name that has yet to come up, and for whether a row with no tags exists. */
+  private Tag rest = new Tag();
+
+  /** With {@code overBuilds}, a version that leaves a doubt gives no value. */
+  Shadow(EncodedRow key, boolean overBuilds) {
+    this.key = key;
+    this.overBuilds = overBuilds;
   }
 
-  static <K> Touched touched(Map<EncodedRow, Map<K, Touched>> all, Change change, K under) {
-    return all.computeIfAbsent(EncodedRow.ofKey(change.key()), _ -> HashMap.newHashMap(1))
-        .computeIfAbsent(under, _ -> new Touched());
+  private Tag tag(ByteBuffer name) {
+    return named.computeIfAbsent(name, _ -> rest.copy());
   }
 
-  /** An erasure leaves nothing of the changes before it. */
-  void forget(Change erase) {
-    spared.remove(EncodedRow.ofKey(erase.key()));
-    doubted.remove(EncodedRow.ofKey(erase.key()));
-  }
-
-  /** Takes the build's word for each tag that it has changed or may have, unless that is spared. */
-  void follow(Build build, EncodedRow key) {
-    Touched unknown = unknown(build, key);
-    EncodedRow stored = build.after.get(key);
-    if (unknown == null
-        && (stored == null ? build.before.get(key) == null : build.before.has(stored))) {
+  private void forEachTouched(Change change, Consumer<Tag> action) {
+    if (change.op().effect().replaces()) {
+      named.values().forEach(action);
+      action.accept(rest);
       return;
     }
-    var kept = new HashSet<ByteBuffer>();
-    spared
-        .getOrDefault(key, Map.of())
-        .forEach((until, tags) -> {
-          if (build.position < until) {
-            kept.addAll(tags.names);
-          }
-        });
-    EncodedRow old = build.before.at(key, build.time);
-    EncodedRow next = build.after.at(key, build.time);
-    EncodedRow own = rows.at(key, build.time);
-    Map<ByteBuffer, LaterBuilds.Value> olds = LaterBuilds.tags(old);
-    Map<ByteBuffer, LaterBuilds.Value> nexts = LaterBuilds.tags(next);
-    Map<ByteBuffer, LaterBuilds.Value> tags = LaterBuilds.tags(own);
+    for (TagCursor tag = change.tags().cursor(); tag.next(); ) {
+      action.accept(tag(ByteBuffer.wrap(tag.name())));
+    }
+  }
 
-    boolean whole = (old != null && next == null) || (unknown != null && unknown.whole);
-    boolean sets = false;
+  void takeVoid(Change change, Voided voided) {
+    forEachTouched(change, tag -> tag.take(voided));
+  }
+
+  void takeValid(Logged logged) {
+    Change change = logged.change();
+    if (change.op() == Change.Op.ERASE) {
+      named.clear();
+      rest = new Tag();
+    }
+    if (change.op() != Change.Op.INCREMENT) {
+      forEachTouched(change, tag -> tag.overwrite(logged));
+    }
+  }
+
+  /** A valid increment did not fit. Later changes may have been taken already. */
+  void noteMisfit(Logged increment) {
+    forEachTouched(
+        increment.change(),
+        tag ->
+            tag.misfit |= tag.overwrite == null || tag.overwrite.position() < increment.position());
+  }
+
+  /** Gives the replayed row the version's value of each tag for which that speaks. */
+  void follow(Version version, Rows replayed) {
+    EncodedRow old = version.before.at(key, version.time);
+    EncodedRow next = version.after.at(key, version.time);
+    EncodedRow own = replayed.at(key, version.time);
+    Map<ByteBuffer, Value> olds = LaterBuilds.tags(old);
+    Map<ByteBuffer, Value> nexts = LaterBuilds.tags(next);
+    Map<ByteBuffer, Value> tags = LaterBuilds.tags(own);
+    Edited edit = version.edits == null ? null : version.edits.get(key);
+    Set<ByteBuffer> edited = edit == null ? Set.of() : edit.names;
+    Stream.of(olds.keySet(), nexts.keySet(), tags.keySet(), edited)
+        .flatMap(Set::stream)
+        .forEach(this::tag);
+
+    boolean deleted = old != null && next == null;
+    boolean deletes = edit != null && edit.whole;
     boolean any = false;
-    for (ByteBuffer name :
-        Stream.of(olds, nexts, tags)
-            .flatMap(each -> each.keySet().stream())
-            .collect(Collectors.toSet())) {
-      if (!kept.contains(name)
-          && (whole
-              || !Objects.equals(olds.get(name), nexts.get(name))
-              || (unknown != null && unknown.has(name)))) {
+    for (var each : named.entrySet()) {
+      ByteBuffer name = each.getKey();
+      Tag tag = each.getValue();
+      boolean changed = deleted || !Objects.equals(olds.get(name), nexts.get(name));
+      if (tag.hear(version, changed, deletes || edited.contains(name)) && takesValue(tag)) {
+        tags.compute(name, (_, _) -> nexts.get(name));
+        tag.misfit = false;
         any = true;
-        sets |= tags.compute(name, (_, _) -> nexts.get(name)) != null;
       }
     }
     // A row can come or go with no tags.
-    boolean bare = nexts.isEmpty() && (whole || (old == null && next != null));
-    if (any || bare) {
-      boolean exists = !tags.isEmpty() || (next != null && (sets || bare || own != null));
-      rows.set(key, exists ? encode(key, tags) : null);
+    boolean bare = next != null && nexts.isEmpty();
+    boolean comes = old == null && bare;
+    boolean whole =
+        rest.hear(version, deleted || comes, deletes || (edit != null && (comes || edited.isEmpty())))
+            && takesValue(rest);
+    if (any || whole) {
+      boolean exists = !tags.isEmpty() || (next != null && (own != null || (whole && bare)));
+      replayed.set(key, exists ? LaterBuilds.row(key, tags) : null);
     }
   }
 
-  /** What a left-out change overwrote, as far as the build's job may have changed it; or null. */
-  private @Nullable Touched unknown(Build build, EncodedRow key) {
-    Touched hidden = doubted.getOrDefault(key, Map.of()).get(build.step);
-    return hidden == null ? null : build.mayHaveChanged(key, hidden);
+  private boolean takesValue(Tag tag) {
+    return !(overBuilds && tag.doubted);
   }
 
-  private static EncodedRow encode(EncodedRow key, Map<ByteBuffer, LaterBuilds.Value> tags) {
-    var built = new Tags.Builder();
-    tags.forEach((name, tag) ->
-        built.put(Counters.bytes(name), Counters.bytes(tag.bytes()), tag.deadline()));
-    return EncodedRow.of(key.key(), built.build());
+  /** The actual row, with the replayed value of each tag that the revert's own changes touched. */
+  @Nullable EncodedRow mended(@Nullable EncodedRow actual, @Nullable EncodedRow replayed) {
+    Map<ByteBuffer, Value> tags = LaterBuilds.tags(actual);
+    Map<ByteBuffer, Value> right = LaterBuilds.tags(replayed);
+    for (ByteBuffer name : Stream.concat(tags.keySet().stream(), right.keySet().stream()).toList()) {
+      if (tag(name).own && !tag(name).misfit) {
+        tags.compute(name, (_, _) -> right.get(name));
+      }
+    }
+    return tags.isEmpty() && replayed == null ? null : LaterBuilds.row(key, tags);
+  }
+
+  /** Whether a tag is left as it is, because an increment does not fit what it would hold. */
+  boolean hasMisfit() {
+    return named.values().stream().anyMatch(tag -> tag.own && tag.misfit);
+  }
+
+  /** The tags of the revert's own changes that are in doubt. Null if nothing of the row is. */
+  @Nullable List<byte[]> doubted() {
+    List<byte[]> names =
+        named.entrySet().stream()
+            .filter(each -> each.getValue().own && each.getValue().doubted)
+            .map(each -> Counters.bytes(each.getKey()))
+            .toList();
+    return names.isEmpty() && !(rest.own && rest.doubted) ? null : names;
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.publish.past;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.RevertReport;
 import io.tidemark.api.publish.Reverted;
+import io.tidemark.core.Features;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.formats.BytesJson;
@@ -10,12 +11,17 @@ import io.tidemark.formats.JsonStreams;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Past;
+import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.ErasedRows;
 import io.tidemark.publish.export.Export;
 import io.tidemark.publish.log.Suspects;
+import io.tidemark.publish.log.VoidChanges;
+import io.tidemark.publish.merge.LaterBuilds;
 import io.tidemark.publish.merge.Retrace;
+import io.tidemark.publish.merge.Step;
+import io.tidemark.publish.roll.Misfits;
 import io.tidemark.publish.rows.EncodedRow;
 import io.tidemark.publish.rows.KeyFilter;
 import io.tidemark.publish.rows.Rows;
@@ -25,6 +31,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -64,30 +71,36 @@ public record Revert(
     long after = times.before(since);
     var period = new Reverted(writer, sources, after, times.lastBy(until, after, at), overBuilds);
     var keys = new KeyFilter(period.through() - after);
-    var bad = new Suspects(period, keys, whole, job);
+    var bad = new Suspects(period, after, keys, whole, job);
     if (bad.count == 0) {
       return new RevertReport(period, 0, 0, 0, 0, List.of(), 0, List.of(), List.of(), false);
     }
-    Ancestry ancestry = Ancestry.from(bad.after, times.eras(), history);
-    List<Retrace.Step> steps = ancestry.steps();
+    List<Published> standing = VoidChanges.revertsIn(live.version(), history);
+    long kept = times.eras().getFirst().position();
+    long start =
+        standing.stream()
+            .map(VoidChanges::of)
+            .filter(changes -> changes.through() > kept)
+            .mapToLong(changes -> Math.max(kept, changes.after()))
+            .reduce(bad.after, Math::min);
+    List<Step> steps = new Ancestry(times.eras(), history, whole.catalog(), standing).from(start);
     var earlier = new ArrayList<Retrace.Undo>();
-    ancestry
-        .reverts()
-        .forEach((step, its) ->
-            earlier.add(
-                new Retrace.Undo(
-                    new Suspects(its, null, whole, job)::has, step.position(), its.overBuilds())));
+    for (Published revert : standing) {
+      var changes = new VoidChanges(List.of(revert), steps.getFirst().position(), null, whole, job);
+      if (!changes.isEmpty()) {
+        earlier.add(
+            new Retrace.Undo(revert.number(), changes::has, VoidChanges.of(revert).overBuilds()));
+      }
+    }
+    var own = new Retrace.Undo(history.next(), bad::has, overBuilds);
     BuildSite site =
         times.sifted(
-            whole,
-            keys,
-            steps.stream().filter(step -> !step.isDelta()).map(Retrace.Step::chain),
-            job);
+            whole, keys, steps.stream().filter(step -> step.delta() == null).map(Step::chain), job);
     ErasedRows erased = ErasedRows.at(at, whole, job);
     var counts = new long[4];
     var contested = new ArrayList<RevertReport.Place>();
     var barred = new ArrayList<String>();
-    try (var retrace = new Retrace(site, steps, at, bad::has, earlier, job)) {
+    try (var retrace = new Retrace(site, steps, at, own, earlier, job)) {
       site.workers()
           .<Part>eachPartition(
               job,
@@ -96,7 +109,7 @@ public record Revert(
               retrace.weight(bad.count),
               partition ->
                   () ->
-                      compare(retrace.read(partition), retrace.time(), times.now(), erased.test()),
+                      compare(retrace.read(partition), times.now(), erased.test()),
               part -> {
                 Export.send(part.lines, out);
                 counts[0] += part.rows;
@@ -111,9 +124,10 @@ public record Revert(
     Basis nightly =
         history.wholeBuildBehind(history.get(live.version()).orElseThrow()).terms().basis();
     boolean readsSources = nightly != null && nightly.offsets() != null;
-    Set<String> fed = sources.stream().filter(bad.sources::contains).collect(Collectors.toSet());
+    Set<String> fed = sources.stream().filter(bad.firstOffsets::containsKey).collect(Collectors.toSet());
+    boolean records = whole.catalog().features().contains(Features.RELEASE_5_1);
     return new RevertReport(
-        new Reverted(writer, fed, bad.after, bad.through, overBuilds),
+        new Reverted(writer, fed, bad.after, bad.through, overBuilds, records ? bad.firstOffsets : null),
         bad.count,
         counts[0],
         counts[1],
@@ -121,8 +135,9 @@ public record Revert(
         contested,
         counts[2],
         barred,
-        readsSources ? bad.sources.stream().limit(SAMPLES).toList() : List.of(),
+        readsSources ? bad.firstOffsets.keySet().stream().limit(SAMPLES).toList() : List.of(),
         counts[0] > 0
+            || (overBuilds && counts[1] > 0)
             || !bad.allMatch(
                 change -> earlier.stream().anyMatch(undo -> undo.changes().test(change))));
   }
@@ -131,44 +146,33 @@ public record Revert(
     return eras.get(Ancestry.firstOf(eras.getLast().version(), eras)).position();
   }
 
-  /**
-   * Rows are given as of {@code time}, and what has expired by {@code now} is not worth a build.
-   */
-  private Part compare(Retrace.Outcome outcome, long time, long now, Predicate<byte[]> erased) {
-    Rows wanted = overBuilds ? outcome.overriding() : outcome.keeping();
+  /** What has expired by {@code now} is not worth a build. */
+  private static Part compare(List<Retrace.Outcome> outcomes, long now, Predicate<byte[]> erased) {
     var rows = new ArrayList<EncodedRow>();
     var deleted = new ArrayList<EncodedRow>();
     var contested = new ArrayList<RevertReport.Place>();
     var barred = new ArrayList<String>();
-    for (EncodedRow key : outcome.keys()) {
-      boolean differs =
-          !Objects.equals(
-              KeyHistory.tags(outcome.actual(), key, now), KeyHistory.tags(wanted, key, now));
-      if (erased.test(key.key())) {
-        if (differs) {
-          barred.add(BytesJson.quote(key.key()));
+    for (Retrace.Outcome outcome : outcomes) {
+      String key = BytesJson.quote(outcome.key().key());
+      EncodedRow mended = outcome.mended();
+      List<byte[]> doubted = outcome.doubted();
+      boolean differs = !Objects.equals(tags(outcome.actual(), now), tags(mended, now));
+      if (erased.test(outcome.key().key()) || Misfits.isOverfull(mended)) {
+        if (differs || doubted != null) {
+          barred.add(key);
         }
         continue;
+      } else if (outcome.misfit()) {
+        barred.add(key);
       }
-      Tags kept = KeyHistory.tags(outcome.keeping(), key, now);
-      Tags overridden = KeyHistory.tags(outcome.overriding(), key, now);
-      if (!Objects.equals(kept, overridden)) {
-        List<String> names =
-            Stream.of(
-                    KeyHistory.unlike(kept, overridden, null),
-                    KeyHistory.unlike(overridden, kept, null))
-                .flatMap(Revert::names)
-                .distinct()
-                .toList();
-        (names.isEmpty() ? List.of(RevertReport.Place.ROW) : names)
-            .forEach(
-                name -> contested.add(new RevertReport.Place(BytesJson.quote(key.key()), name)));
-      } else if (outcome.hidden().test(key)) {
-        contested.add(new RevertReport.Place(BytesJson.quote(key.key()), RevertReport.Place.ROW));
+      if (doubted != null) {
+        (doubted.isEmpty()
+                ? Stream.of(RevertReport.Place.ROW)
+                : doubted.stream().map(BytesJson::quote).sorted())
+            .forEach(name -> contested.add(new RevertReport.Place(key, name)));
       }
       if (differs) {
-        EncodedRow row = wanted.at(key, time);
-        (row == null ? deleted : rows).add(row == null ? key : row);
+        (mended == null ? deleted : rows).add(mended == null ? outcome.key() : mended);
       }
     }
     ByteArrayOutputStream lines = Export.lines(rows);
@@ -181,11 +185,8 @@ public record Revert(
     return new Part(lines, rows.size() + deleted.size(), contested, barred);
   }
 
-  private static Stream<String> names(@Nullable Tags tags) {
-    var names = new ArrayList<String>();
-    for (TagCursor tag = (tags == null ? Tags.EMPTY : tags).cursor(); tag.next(); ) {
-      names.add(BytesJson.quote(tag.name()));
-    }
-    return names.stream();
+  private static @Nullable Map<?, ?> tags(@Nullable EncodedRow row, long time) {
+    EncodedRow shown = row == null ? null : row.at(time);
+    return shown == null ? null : LaterBuilds.tags(shown);
   }
 }

@@ -1,0 +1,57 @@
+package io.tidemark.publish.log;
+
+import io.tidemark.api.publish.Reverted;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.VersionHistory;
+import io.tidemark.publish.build.RowSite;
+import io.tidemark.publish.rows.KeyFilter;
+import io.tidemark.publish.work.Job;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that some reverts have taken back. The log still has them, and every stored table
+ * takes them as it takes any other, so they are void only in the versions that descend from those
+ * reverts. Safe on any thread.
+ */
+public final class VoidChanges {
+  private final List<Suspects> all;
+
+  /** Finds those after a position. {@code keys} takes theirs. */
+  public VoidChanges(
+      List<Published> reverts, long after, @Nullable KeyFilter keys, RowSite site, Job job) {
+    all =
+        reverts.stream()
+            .map(VoidChanges::of)
+            .filter(changes -> changes.through() > after)
+            .map(changes -> new Suspects(changes, after, keys, site, job))
+            .toList();
+  }
+
+  /** The reverts that stand in a version, newest first. */
+  public static List<Published> revertsIn(long version, VersionHistory history) {
+    return history.ancestry(version).stream().filter(VoidChanges::isRevert).toList();
+  }
+
+  public static boolean isRevert(Published version) {
+    return version.terms().reverted() != null;
+  }
+
+  public static Reverted of(Published revert) {
+    return Objects.requireNonNull(revert.terms().reverted());
+  }
+
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  public boolean has(long position) {
+    for (Suspects changes : all) {
+      if (changes.has(position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """While a job works out a new score, a bad writer sends the old one again, and is reverted. No row differs, but
-the job's build must get its own score, or be refused. --control sends junk for the score."""
+the job's build must get its own score. --control sends junk for the score."""
 from rig import CONTROL, DIR, FILL, Cluster, file, lines, put, run, table
 
 
@@ -11,8 +11,9 @@ def scenario():
     c.cli("write", file("bad.jsonl", lines([put("k", {"score": "junk" if CONTROL else "old"})])), "--name", "etl")
     c.cli("revert", "--writer", "etl", "--since", "1h", "--wait")
     job = file("job/rows.jsonl", table(FILL | {"k": {"score": "new"}})).parent
-    refused, row = "--force=revert" in c.cli("publish", job, "--wait", ok=False).said, c.o.row("k")
-    return refused or row == {"score": "new"}, f"expected the job's score or a refusal, got {row}"
+    c.cli("publish", job, "--wait", ok=False)
+    row = c.o.row("k")
+    return row == {"score": "new"}, f"expected the job's score, got {row}"
 
 
 run(scenario)

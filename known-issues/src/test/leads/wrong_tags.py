@@ -101,8 +101,7 @@ def scenario():
     expect("it leaves only the build's tag", (done.returncode, "NOT MENDED: 1 rows" in done.said), (1, True))
     expect("and goes live", "2 of 2 subscribers serve it" in done.said, True)
     nightly = ["publish", DIR / "night", "--dry-run"]
-    expect("a job from before the bad changes is refused", "--force=revert" in tell(*nightly), True)
-    expect("unless that is forced", c.cli(*nightly, "--force=revert", ok=False).returncode, 0)
+    expect("a job from before the bad changes needs no flag", c.cli(*nightly, ok=False).returncode, 0)
     going.clear()
     writer.join()
 

@@ -15,6 +15,7 @@ import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Tenures;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.log.Seam;
+import io.tidemark.publish.log.VoidChanges;
 import io.tidemark.publish.merge.Descent.Kept;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a whole build from undoing the versions that came after the one which its job read. The
- * commit takes the number that follows this history, so no other version can come between.
+ * commit takes the number that follows this history, so no other version can come between. A revert
+ * is neither kept nor undone, as the build goes without its changes: see {@link RevertedInput}.
  *
  * @param reached see {@link Seam#reached}
  * @param first see {@link Seam#first}
@@ -66,8 +68,7 @@ record LaterVersionsCheck(
         edits,
         Objects.requireNonNull(build.terms().basis()).at(),
         intactIn,
-        passed,
-        build.terms().reverted());
+        passed);
   }
 
   /**
@@ -79,7 +80,7 @@ record LaterVersionsCheck(
       return List.of();
     }
     List<Published> kept = keptBuilds();
-    return ancestry().stream()
+    return builds().stream()
         .filter(build -> build.isChangedOnly() && !kept.contains(build))
         .filter(build -> first < begunAt(build) && begunAt(build) < reached)
         .toList();
@@ -94,18 +95,44 @@ record LaterVersionsCheck(
         .orElse(Kept.NEWEST);
   }
 
-  long oldestKept() {
+  /** Those that stand in the newest version, and bear on the log or the builds that it lacks. */
+  List<Published> reverts() {
+    long oldest = oldestKept();
+    return ancestry().stream()
+        .filter(VoidChanges::isRevert)
+        .filter(revert ->
+            VoidChanges.of(revert).through() > first || (oldest != 0 && revert.number() > oldest))
+        .toList();
+  }
+
+  /** Records what the build relies on, so that it is halted if that is. */
+  Basis recorded(Basis basis) {
+    long base = history.latest().map(Published::number).orElse(0L);
+    long oldest = oldestKept();
+    if (oldest != 0) {
+      return basis.keeping(oldest, base);
+    }
+    long live = history.live().map(Published::number).orElse(0L);
+    return VoidChanges.revertsIn(live, history).containsAll(reverts())
+        ? basis
+        : basis.keeping(base + 1, base);
+  }
+
+  private long oldestKept() {
     return keptBuilds().stream().mapToLong(Published::number).min().orElse(0);
   }
 
-  /** The history to compare the stamp with, which is rightly behind those of the kept builds. */
+  /** The history to compare the stamp with, which is rightly behind reverts and kept builds. */
   VersionHistory beforeKept() {
-    List<Published> kept = Stream.concat(keptBuilds().stream(), passedBuilds().stream()).toList();
-    if (kept.isEmpty()) {
+    if (isExempt()) {
       return history;
     }
+    List<Published> kept = Stream.concat(keptBuilds().stream(), passedBuilds().stream()).toList();
     Published oldest =
-        ancestry().stream().takeWhile(kept::contains).reduce((_, next) -> next).orElse(null);
+        ancestry().stream()
+            .takeWhile(build -> kept.contains(build) || VoidChanges.isRevert(build))
+            .reduce((_, next) -> next)
+            .orElse(null);
     return oldest == null ? history : history.through(oldest.number() - 1);
   }
 
@@ -202,7 +229,7 @@ record LaterVersionsCheck(
   private List<Published> unseen() {
     var unseen = new ArrayList<Published>();
     long oldest = 0;
-    for (Published build : ancestry()) {
+    for (Published build : builds()) {
       Basis basis = build.terms().basis();
       if (basis == null || build.number() < oldest) {
         break;
@@ -232,6 +259,10 @@ record LaterVersionsCheck(
 
   private List<Published> ancestry() {
     return history.ancestry(history.latest().map(Published::number).orElse(0L));
+  }
+
+  private List<Published> builds() {
+    return ancestry().stream().filter(build -> !VoidChanges.isRevert(build)).toList();
   }
 
   private static boolean mayBeChangedOnly(Published build) {
@@ -295,7 +326,7 @@ record LaterVersionsCheck(
   private List<Published> lackedBy(Input input) {
     Set<Long> own =
         history.ancestry(input.version).stream().map(Published::number).collect(toSet());
-    return ancestry().stream().filter(build -> !own.contains(build.number())).toList();
+    return builds().stream().filter(build -> !own.contains(build.number())).toList();
   }
 
   private @Nullable Input input() {

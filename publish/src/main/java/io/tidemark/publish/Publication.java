@@ -5,6 +5,7 @@ import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.core.Features;
 import io.tidemark.core.Restriction;
+import io.tidemark.core.Shards;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Basis;
 import io.tidemark.origin.control.NotAllowedException;
@@ -27,9 +28,11 @@ import io.tidemark.publish.log.Log;
 import io.tidemark.publish.log.Seam;
 import io.tidemark.publish.log.SiftedLog;
 import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.log.VoidChanges;
 import io.tidemark.publish.merge.Descent;
 import io.tidemark.publish.merge.Found;
 import io.tidemark.publish.rows.EncodedRow;
+import io.tidemark.publish.rows.KeyFilter;
 import io.tidemark.publish.upload.Intake;
 import io.tidemark.publish.work.Job;
 import java.io.IOException;
@@ -38,9 +41,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One publish, from its stamp through its upload and checks to its commit. */
 public final class Publication implements AutoCloseable {
@@ -93,6 +96,7 @@ public final class Publication implements AutoCloseable {
               .toList();
       applications.forEach(each -> each.trial(head, null, job));
       applications.getFirst().checkBase(site.versions().history());
+      RevertedInput.of(site.versions()).check(request);
       crew = new Crew(site, start, job);
     } catch (IOException | RuntimeException e) {
       lease.close();
@@ -171,7 +175,7 @@ public final class Publication implements AutoCloseable {
             () ->
                 request.forces(Guess.SEAM)
                     ? "forced"
-                    : audit(rows, log, rivals, !lineage.kept().isEmpty(), head, auditJob),
+                    : audit(rows, log, rivals, !lineage.kept().isEmpty(), from, head, auditJob),
             task -> Thread.ofPlatform().name("seam-audit").daemon().start(task));
     try {
       for (int attempt = 1; ; attempt++) {
@@ -206,10 +210,14 @@ public final class Publication implements AutoCloseable {
     return lacking ? (_, _, _, _) -> null : site.live();
   }
 
-  private String audit(SentRows rows, Log log, Rivals rivals, boolean keeps, long head, Job own) {
-    var erased = ErasedRows.at(head, site, own);
+  private String audit(
+      SentRows rows, Log log, Rivals rivals, boolean keeps, long near, long head, Job own) {
+    Predicate<byte[]> ignored =
+        ErasedRows.at(head, site, own)
+            .test()
+            .or(revertedKeys(request.changedOnly() ? near : lease.after(), own));
     AuditVerdict verdict =
-        new SeamAudit(log, anchor(), rows, erased.test(), site.workers(), own)
+        new SeamAudit(log, anchor(), rows, ignored, site.workers(), own)
             .run(rivals, lease.after(), head);
     if (verdict.wrong()) {
       // That word would also drop the changes of the kept builds.
@@ -218,6 +226,21 @@ public final class Publication implements AutoCloseable {
     }
     // The changes next to the stamp may all be to rows that were left out.
     return verdict.confirmed() && !request.changedOnly() ? "confirmed" : "could_not_tell";
+  }
+
+  /** The keys with void changes after a position, and a few others. No build shows those. */
+  private Predicate<byte[]> revertedKeys(long after, Job own) {
+    VersionHistory history = site.versions().history();
+    List<Published> reverts =
+        VoidChanges.revertsIn(history.latest().map(Published::number).orElse(0L), history);
+    var keys =
+        new KeyFilter(
+            reverts.stream()
+                .map(VoidChanges::of)
+                .mapToLong(each -> Math.max(0, each.through() - Math.max(after, each.after())))
+                .sum());
+    var _ = new VoidChanges(reverts, after, keys, site, own);
+    return key -> keys.mayContain(Shards.hash(key, 0, key.length));
   }
 
   private LaterVersionsCheck lineage(Seam seam, VersionHistory history) {
@@ -245,13 +268,18 @@ public final class Publication implements AutoCloseable {
     long base = history.latest().map(Published::number).orElse(0L);
     Application application = applications.getFirst();
     application.checkBase(history);
+    new RevertedInput(history, site.versions().holds(), site.versions().tenures()).check(request);
     var lineage = lineage(seam, history);
     var descent =
         new Descent(
             lineage.kept(),
             request.ageMs() != null,
             request.expiredBy(),
-            request.keepsLiveCounters());
+            request.keepsLiveCounters(),
+            // A copy stands where it was taken.
+            request.ageMs() != null
+                ? List.of()
+                : lineage.reverts().stream().map(Published::number).toList());
     var order =
         new Order(
             history.next(),
@@ -298,7 +326,6 @@ public final class Publication implements AutoCloseable {
         likeness.checkParts(basis.parts(), history, draft.found().lapsed());
       }
       lineage.check(basis);
-      String overruled = checkReverts(draft.found());
       if (base != 0 && !request.forces(Guess.SIZE)) {
         likeness.checkSize(draft.found().lapsed());
       }
@@ -311,36 +338,10 @@ public final class Publication implements AutoCloseable {
       applications.stream()
           .skip(request.dryRun() ? 0 : 1)
           .forEach(each -> each.trial(draft.measures().position(), basis.files(), job));
-      String notice =
-          Stream.of(overruled, DirectWrites.notice(request, lease.after(), site))
-              .filter(Objects::nonNull)
-              .reduce((one, other) -> one + ". Also, " + other)
-              .orElse(null);
-      long oldestKept = lineage.oldestKept();
-      Long version =
-          request.dryRun()
-              ? null
-              : application.commit(draft, basis.keeping(oldestKept, oldestKept == 0 ? 0 : base));
+      String notice = DirectWrites.notice(request, lease.after(), site);
+      Long version = request.dryRun() ? null : application.commit(draft, lineage.recorded(basis));
       return draft.measures().result(version, base, verdict, rows.uploadedBytes(), notice);
     }
-  }
-
-  /** Refuses a build whose values a revert would overrule, or if that is forced gives a notice. */
-  private @Nullable String checkReverts(Found findings) {
-    Found.Overruled row = findings.overruled();
-    if (row == null) {
-      return null;
-    }
-    String harm =
-        "version %d reverted changes that this build lacks, and the tags that those touched keep their older values in place of the build's, as in the row %s"
-            .formatted(row.version(), row.key());
-    if (request.forces(Guess.REVERT)) {
-      return harm;
-    }
-    throw new NotAllowedException(
-        "base_replaced",
-        "%s. Build again with a stamp from after those changes, or to publish it with those values add %s"
-            .formatted(harm, Guess.REVERT.flag()));
   }
 
   private static void checkWindows(Found findings) {

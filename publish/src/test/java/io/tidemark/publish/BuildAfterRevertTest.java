@@ -4,24 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Change;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
+import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
+import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The log puts a bad change over a job that lacks it, and its revert has only the older value. */
+/** A build goes without reverted changes, and is refused if its job may have read them. */
 class BuildAfterRevertTest extends ExpiringStory {
   private static final Tags YES = Tags.of(Map.of("consent", "yes"));
   private static final Tags NO = Tags.of(Map.of("consent", "no"));
+  private static final Change JUNK = Change.setTags("u", Map.of("consent", "junk"));
 
   private Map<String, Tags> job;
 
@@ -33,100 +43,176 @@ class BuildAfterRevertTest extends ExpiringStory {
     job.put("u", NO);
   }
 
-  private long cut() {
-    Hold hold = origin.hold("cut", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();
+  private Stamp cut() {
+    String name = "cut" + origin.holds.size();
+    Hold hold = origin.hold(name, Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();
     origin.hold(hold.readMark(), Hold.Kind.READ, hold.position(), Hold.LIVE, Duration.ZERO).join();
-    return hold.position();
+    return Stamp.at(hold.position());
   }
 
-  private Reverted spoil(String tag) {
-    return spoil(Change.setTags("u", Map.of(tag, "junk")));
-  }
-
-  private Reverted spoil(Change change) {
+  private Reverted spoil(Change... changes) {
     long before = origin.log.head();
-    origin.write(List.of(Write.of(List.of(change)).at(now).by("etl")));
+    origin.write(List.of(Write.of(List.of(changes)).at(now).by("etl")));
     return new Reverted("etl", Set.of(), before, origin.log.head(), false);
   }
 
+  private PublishRequest changedRows() {
+    return TestOrigin.changedOnly(origin.log.head(), Set.of(Guess.values()));
+  }
+
   private void revert(Reverted changes) throws IOException {
-    var request = TestOrigin.changedOnly(origin.log.head(), Set.of(Guess.values()));
-    publish(Map.of("u", YES), request.reverting(changes));
+    publish(Map.of("u", YES), Set.of("new"), changedRows().reverting(changes));
   }
 
   /** A stamp by offsets that has all of the feed, up to a record from after the revert. */
-  private Stamp warehouse(long position) {
+  private Stamp warehouse() {
     feed("feed", Change.delete("nobody"));
-    return new Stamp(position, Map.of("feed", origin.log.sources.get("feed")));
+    return new Stamp(0, Map.of("feed", origin.log.sources.get("feed")));
+  }
+
+  static Stream<Change> badChanges() {
+    return Stream.of(
+        JUNK,
+        Change.setTags("u", YES.toMap()),
+        Change.setTags("u", Map.of("other", "junk")),
+        Change.delete("u"),
+        Change.put("new", YES.toMap()),
+        Change.increment("u", "cap", 100).withTtl(Duration.ofHours(1)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("badChanges")
+  void aJobFromBeforeTheChangesAndEveryWarehouseNightGetTheirOwnRows(Change bad)
+      throws IOException {
+    Stamp stamp = cut();
+    revert(spoil(bad));
+    job.put("new", NO);
+
+    publish(job, stamp);
+    assertThat(live(now)).isEqualTo(job);
+    job.put("u", Tags.of(Map.of("score", "1")));
+    publish(job, warehouse());
+    assertThat(live(now)).isEqualTo(job);
+    job.remove("u");
+    publish(job, warehouse());
+    assertThat(live(now)).isEqualTo(job);
+  }
+
+  @ParameterizedTest(name = "on {0} table servers")
+  @ValueSource(ints = {0, 3})
+  void otherWritersAndHourlyBuildsStillCount(int servers) throws IOException {
+    origin.servers.divideAmong(servers);
+    Stamp stamp = cut();
+    Reverted changes = spoil(JUNK, Change.increment("u", "n", 100));
+    write(Change.increment("u", "n", 1));
+    publish(Map.of("plain1", YES), changedRows());
+    var mended = Tags.of(Map.of("consent", "yes", "n", "1"));
+    publish(Map.of("u", mended), changedRows().reverting(changes));
+
+    publish(job, stamp);
+    job.putAll(Map.of("plain1", YES, "u", Tags.of(Map.of("consent", "no", "n", "1"))));
+    assertThat(live(now)).isEqualTo(job);
   }
 
   @Test
-  void aJobFromBeforeTheChangesIsRefusedUnlessItAcceptsTheRevertsValues() throws IOException {
-    Stamp stamp = Stamp.at(cut());
-    revert(spoil("consent"));
+  void aRowThatTheJobCopiedAndTheRevertLeftIsMendedToo() throws IOException {
+    Stamp stamp = cut();
+    job = live(now);
+    publish(Map.of(), changedRows().reverting(spoil(JUNK)));
+
+    publish(job, TestOrigin.request(stamp, Set.of(Guess.OLDER)));
+    assertThat(live(now)).isEqualTo(job);
+  }
+
+  @Test
+  void aRevertThatWasRolledBackVoidsNothing() throws IOException {
+    Stamp stamp = cut();
+    revert(spoil(JUNK));
+    new Publisher(origin.site).rebuild(++version, new Terms("", 1, false, false), Consent.ASSUMED);
+
+    publish(job, stamp);
+    assertThat(live(now).get("u")).isEqualTo(JUNK.tags());
+  }
+
+  @Test
+  void aBuildRecordsARevertThatIsNotLiveYetSoThatItIsHaltedWithIt() throws IOException {
+    Stamp stamp = cut();
+    origin.lastLive = 1;
+    Reverted changes = spoil(JUNK);
+    revert(changes);
+
+    publish(job, stamp);
+    assertThat(origin.history().get(3).orElseThrow().terms().basis().kept()).isEqualTo(2);
+  }
+
+  @Test
+  void aJobThatReadThemIsRefusedUnlessItsRowsOweThemNothing() throws IOException {
+    Reverted changes = spoil(JUNK);
+    Stamp stamp = cut();
+    revert(changes);
 
     assertThatThrownBy(() -> publish(job, stamp))
-        .hasMessageContainingAll("version 2 reverted", "\"u\"", "--force=revert");
-    job.put("new", NO);
-    publish(job, TestOrigin.request(stamp, Set.of(Guess.REVERT)));
-    assertThat(live(now)).containsEntry("u", YES).containsEntry("new", NO);
+        .hasMessageContainingAll("version 2 reverted", "\"etl\"", "--force=reverted");
+    publish(job, TestOrigin.request(stamp, Set.of(Guess.REVERTED)));
+    assertThat(live(now)).isEqualTo(job);
   }
 
   @Test
-  void aJobThatReadThemKeepsTheRevert() throws IOException {
-    Reverted changes = spoil("other");
-    Stamp stamp = Stamp.at(cut());
-    revert(changes);
+  void oneWhoseCutFollowsTheRevertIsNot() throws IOException {
+    revert(spoil(JUNK));
+    publish(job, cut());
+    assertThat(live(now)).isEqualTo(job);
+  }
 
-    job.put("u", Tags.of(Map.of("consent", "no", "other", "junk")));
+  @ParameterizedTest(name = "the revert records its offsets: {0}")
+  @ValueSource(booleans = {true, false})
+  void aWarehouseJobIsAskedOnceAboutRevertedRecords(boolean records) throws IOException {
+    Stamp lagging = warehouse();
+    long before = origin.log.head();
+    feed("feed", JUNK);
+    Map<String, Long> firsts = records ? Map.copyOf(origin.log.sources) : null;
+    revert(new Reverted("topic", Set.of("feed"), before, origin.log.head(), false, firsts));
+    if (records) {
+      publish(job, lagging);
+      assertThat(live(now)).isEqualTo(job);
+    }
+
+    assertThatThrownBy(() -> publish(job, warehouse()))
+        .hasMessageContainingAll("\"feed\"", "--force=reverted");
+    publish(job, TestOrigin.request(warehouse(), Set.of(Guess.REVERTED)));
+    publish(job, warehouse());
+    assertThat(live(now)).isEqualTo(job);
+  }
+
+  @Test
+  void aRowThatAWarehouseJobLeavesToAnHourlyBuildStaysMended() throws IOException {
+    Stamp stamp = warehouse();
+    Reverted changes = spoil(Change.setTags("u", Map.of("other", "junk")));
+    var scored = Tags.of(Map.of("consent", "yes", "score", "1"));
+    publish(
+        Map.of("u", Tags.of(Map.of("consent", "yes", "score", "1", "other", "junk"))),
+        changedRows());
+    job.remove("u");
     publish(job, stamp);
-    assertThat(live(now)).containsEntry("u", NO);
+    publish(Map.of("u", scored), changedRows().reverting(changes));
+
+    publish(job, stamp);
+    assertThat(live(now).get("u")).isEqualTo(scored);
   }
 
   @Test
-  void aLaterJobThatLacksDirectWritesIsRefusedUntilItsPositionPassesThem() throws IOException {
-    Reverted changes = spoil("consent");
-    revert(changes);
+  void theAuditTakesNoRevertedIncrementForEvidence() throws IOException {
+    List<String> keys = IntStream.range(0, 300).mapToObj(key -> "counted" + key).toList();
+    var counts = new HashMap<String, Tags>();
+    keys.forEach(key -> feed("feed", Change.increment(key, "cap", 1)));
+    keys.forEach(key -> counts.put(key, cap(1)));
+    Reverted changes =
+        spoil(keys.stream().map(key -> Change.increment(key, "cap", 100)).toArray(Change[]::new));
+    publish(counts, changedRows().reverting(changes));
+    keys.forEach(key -> feed("feed", Change.increment(key, "cap", 1)));
+    keys.forEach(key -> job.put(key, cap(2)));
 
-    assertThatThrownBy(() -> publish(job, warehouse(0))).hasMessageContaining("--force=revert");
-    publish(job, warehouse(changes.through()));
-    assertThat(live(now)).containsEntry("u", NO);
-  }
-
-  @Test
-  void alsoForATagThatIsNewInARowWhichTheyReplaced() throws IOException {
-    revert(spoil(Change.delete("u")));
-    job.put("u", Tags.of(Map.of("score", "1")));
-
-    assertThatThrownBy(() -> publish(job, warehouse(0))).hasMessageContaining("--force=revert");
-  }
-
-  @Test
-  void andForARowThatTheRevertDeleted() throws IOException {
-    Reverted changes = spoil(Change.put("new", YES.toMap()));
-    var request = TestOrigin.changedOnly(origin.log.head(), Set.of(Guess.values()));
-    publish(Map.of(), Set.of("new"), request.reverting(changes));
-    job.put("new", NO);
-
-    assertThatThrownBy(() -> publish(job, warehouse(0))).hasMessageContaining("--force=revert");
-  }
-
-  @Test
-  void aRevertThatChangedNoRowRefusesBothKindsOfJob() throws IOException {
-    Stamp stamp = Stamp.at(cut());
-    Reverted changes = spoil(Change.setTags("u", YES.toMap()));
-    var request = TestOrigin.changedOnly(origin.log.head(), Set.of(Guess.values()));
-    publish(Map.of(), request.reverting(changes));
-
-    assertThatThrownBy(() -> publish(job, stamp)).hasMessageContaining("--force=revert");
-    assertThatThrownBy(() -> publish(job, warehouse(0))).hasMessageContaining("--force=revert");
-  }
-
-  @Test
-  void butNotForATagOnWhichItHasNoWord() throws IOException {
-    revert(spoil("other"));
-
-    publish(job, warehouse(0));
-    assertThat(live(now)).containsEntry("u", NO);
+    publish(job, warehouse());
+    assertThat(live(now)).isEqualTo(job);
   }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.publish;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,8 +61,8 @@ final class PastModel {
 
   /**
    * @param rows the whole table afterwards
-   * @param contested as {@code key/tag}, those in doubt. All must be
-   *     named. A row in doubt with no such tag is {@code key/}
+   * @param contested as {@code key/tag}, those in doubt. All must be named. A row in doubt with no
+   *     such tag is {@code key/}
    * @param barred the keys that stay wrong because their erasure stands
    */
   record Revert(
@@ -147,7 +146,8 @@ final class PastModel {
   /** Goes back to the version before, as a new one. */
   void rollBack(long time) {
     Version before = versions.get(versions.size() - 2);
-    versions.add(new Version(time, log.size(), entries(before, _ -> true), before.reverts, before, null));
+    versions.add(
+        new Version(time, log.size(), entries(before, _ -> true), before.reverts, before, null));
   }
 
   /** Works out a revert of a period that includes both its ends. {@link #commit} then takes it. */
@@ -190,7 +190,9 @@ final class PastModel {
       long start = log.stream().filter(this::isVoid).findFirst().orElseThrow().time;
       var way = new ArrayList<Version>();
       Version first = versions.getLast();
-      for (; first.time >= start || (first.base != null && first.job == null && first.order() == null); first = first.base) {
+      for (;
+          first.time >= start || (first.base != null && first.job == null && first.order() == null);
+          first = first.base) {
         if (first.job != null || first.order() != null) {
           way.addFirst(first);
         }
@@ -320,7 +322,9 @@ final class PastModel {
       Map<String, Tag> right = rows.getOrDefault(key, Map.of());
       var tags = new TreeMap<>(Objects.requireNonNullElse(live, Map.<String, Tag>of()));
       seen.addAll(union(tags.keySet(), right.keySet()));
-      NAMES.stream().filter(this::isOwn).forEach(name -> tags.compute(name, (_, _) -> right.get(name)));
+      NAMES.stream()
+          .filter(this::isOwn)
+          .forEach(name -> tags.compute(name, (_, _) -> right.get(name)));
       return tags.isEmpty() && !rows.containsKey(key) ? null : tags;
     }
 
@@ -342,7 +346,8 @@ final class PastModel {
   void commit(long time, Revert revert) {
     List<Entry> entries = entries(versions.getLast(), _ -> true);
     edits(time, at(time), revert.rows).forEach(entries::add);
-    versions.add(new Version(time, log.size(), entries, reverts(revert.order), versions.getLast(), null));
+    versions.add(
+        new Version(time, log.size(), entries, reverts(revert.order), versions.getLast(), null));
   }
 
   private List<Order> reverts(Order next) {

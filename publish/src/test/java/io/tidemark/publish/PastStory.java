@@ -143,7 +143,9 @@ final class PastStory {
     boolean overBuilds = random.nextInt(3) == 0;
     PastModel.Revert expected = model.revert(++now, writer, since, until, overBuilds);
     subject.revert(now, writer, since, until, overBuilds, expected);
-    if (!expected.rows().equals(model.at(now)) || model.isNew(expected.order()) || (overBuilds && !expected.contested().isEmpty())) {
+    if (!expected.rows().equals(model.at(now))
+        || model.isNew(expected.order())
+        || (overBuilds && !expected.contested().isEmpty())) {
       model.commit(now, expected);
       canRollBack = true;
     }

@@ -39,8 +39,8 @@ public enum Guess {
   /** In most rows a tag vanishes, loses its deadline, or falls from many values to one. */
   CONTENT,
 
-  /** A revert since the stamp would keep its values where the job has its own. */
-  REVERT;
+  /** The job may have read changes that have been reverted. */
+  REVERTED;
 
   /**
    * What a bare {@code --force} sends. Every release reads these, and together they pass the checks

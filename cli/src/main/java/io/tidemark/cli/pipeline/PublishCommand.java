@@ -115,7 +115,7 @@ public final class PublishCommand extends Action {
       paramLabel = "CHECK",
       preprocessor = BareForce.class,
       description =
-          "Pass every check that is a guess, or only those named: size, table, content, parts, cut, older, revert, offsets, sourceless, reused, seam, window, gap, replayed, former.")
+          "Pass every check that is a guess, or only those named: size, table, content, parts, cut, older, reverted, offsets, sourceless, reused, seam, window, gap, replayed, former.")
   List<Guess> force = new ArrayList<>();
 
   @Option(

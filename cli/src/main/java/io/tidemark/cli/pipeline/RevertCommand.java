@@ -194,6 +194,10 @@ public final class RevertCommand extends Action {
           version == null
               ? "Dry run, nothing published."
               : "Published version %d. `tidemark rollback` undoes it.".formatted(version));
+      if (version != null) {
+        lines.add(
+            "A job that has read those changes must start again from a new cut and an export.");
+      }
       if (waits && version != null) {
         RolloutWait.await(origins, version, id, upload.left(), this::progress);
       }
@@ -255,7 +259,7 @@ public final class RevertCommand extends Action {
   }
 
   private static String readAgain(RevertReport report) {
-    return "The last whole build was stamped by offsets, so its job will read the same records again, from %s. Have it leave them out, or its next build brings them back."
+    return "The last whole build was stamped by offsets, so its job will read the same records again, from %s. Have it leave them out, and then publish once with --force=reverted."
         .formatted(String.join(", ", report.readAgain()));
   }
 }

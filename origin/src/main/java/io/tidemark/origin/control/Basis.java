@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param files the digest of the rows as they were given
  * @param parts how many files its job wrote; 0 if that is not known
  * @param counted whether it came with a count of its rows
- * @param kept the newest later version whose changes were merged into it; 0 if none
- * @param keptFrom the oldest of those
+ * @param kept the newest later version whose changes were merged into it, or whose reverts it
+ *     relied on before they were live; 0 if none
+ * @param keptFrom the oldest whose changes were merged; past {@code kept} if there is none
  * @param edits which rows and tags a build of changed rows changed; null once that is let go
  * @param uploads half of the digest of each command's rows, if several uploaded it
  * @param cut the name of the cut that its stamp gave, or empty if that gave none. Null before

@@ -4,6 +4,7 @@ import io.tidemark.api.publish.Partitions;
 import io.tidemark.core.RowChunk;
 import io.tidemark.publish.build.DeltaTask.Limit;
 import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.log.VoidChanges;
 import io.tidemark.publish.merge.Divergence;
 import io.tidemark.publish.merge.Findings;
 import io.tidemark.publish.roll.RollForward;
@@ -113,9 +114,13 @@ final class DeltaPass {
     Keys keys = divergence.in(partition);
     Long at = plan.kin() == null ? null : plan.kin().position();
     Stamp stamp = plan.seam().stamp();
-    if (keys != null && at != null && !stamp.equals(Stamp.at(at))) {
-      // Equal rows stay equal only if they lack the same changes.
-      log.addKeys(partition, change -> stamp.lacks(change) != (change.position() > at), keys);
+    VoidChanges voids = findings.voids();
+    if (keys != null && at != null && !(stamp.equals(Stamp.at(at)) && voids.isEmpty())) {
+      // Equal rows stay equal only if they take the same changes.
+      log.addKeys(
+          partition,
+          change -> voids.has(change.position()) || stamp.lacks(change) != (change.position() > at),
+          keys);
     }
     return keys;
   }

@@ -1,10 +1,13 @@
 package io.tidemark.publish.merge;
 
 import io.tidemark.formats.BytesJson;
+import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.ErasedRows;
 import io.tidemark.publish.build.Plan;
 import io.tidemark.publish.build.RowSite;
 import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.log.VoidChanges;
 import io.tidemark.publish.merge.Found.Ambiguous;
 import io.tidemark.publish.roll.CrossedChanges;
 import io.tidemark.publish.roll.Misfits;
@@ -31,14 +34,13 @@ public final class Findings implements Closeable {
   private final ErasedRows erased;
   private final AtomicReference<@Nullable EncodedRow> newlyOverfull = new AtomicReference<>();
   private final AtomicReference<@Nullable String> misfit = new AtomicReference<>();
-  private final AtomicReference<Found.@Nullable Overruled> overruled = new AtomicReference<>();
   private final AtomicReference<@Nullable Ambiguous> ambiguous = new AtomicReference<>();
   private final AtomicReference<Weight> lapsed = new AtomicReference<>(Weight.NONE);
   private final Stamp stamp;
   private final LiveTable live;
   private final @Nullable LaterBuilds later;
   private final @Nullable BuildEdits edits;
-  private final RevertedChanges reverted;
+  private final VoidChanges voids;
   private final boolean restores;
   private final boolean expiring;
   private final boolean timeHeld;
@@ -56,8 +58,11 @@ public final class Findings implements Closeable {
     live = new LiveTable(site, plan, base, position, expiring, job);
     List<Descent.Kept> kept = plan.descent().kept();
     try {
-      reverted = new RevertedChanges(site, kept, plan.seam(), job);
-      later = kept.isEmpty() ? null : new LaterBuilds(site, kept, stamp, position, job);
+      VersionHistory history = site.versions().history();
+      List<Published> reverts =
+          plan.descent().reverts().stream().map(each -> history.get(each).orElseThrow()).toList();
+      voids = new VoidChanges(reverts, plan.seam().first(), null, site, job);
+      later = kept.isEmpty() ? null : new LaterBuilds(site, kept, reverts, stamp, position, job);
       edits =
           plan.isChangedOnly() && plan.store()
               ? new BuildEdits(site, live, erased, expiring)
@@ -68,8 +73,15 @@ public final class Findings implements Closeable {
     }
   }
 
+  /** The changes that the new version goes without. */
+  public VoidChanges voids() {
+    return voids;
+  }
+
   /** Takes one partition of the new version, and then of each base, to the log's end. */
-  public void roll(int partition, List<Rows> tables, List<Stamp> stamps, RollForward log) {
+  public void roll(int partition, List<Rows> tables, List<Stamp> stamps, RollForward whole) {
+    // The bases stand past every void change, so only the job's rows lose any.
+    RollForward log = whole.without(voids);
     Rows next = tables.getFirst();
     var overfull = new ArrayList<>(next.all().stream().filter(Misfits::isOverfull).toList());
     Counters counters =
@@ -110,7 +122,6 @@ public final class Findings implements Closeable {
     if (later != null && kept != null && firstBase != null) {
       overfull.addAll(
           later.keep(partition, kept, next, firstBase, log, key -> doubt(key, Ambiguity.BARE)));
-      reverted.forEachRow(partition, built, log, this::overrule);
       fittedToBase = true;
     }
     if (!restores) {
@@ -151,12 +162,6 @@ public final class Findings implements Closeable {
   private void doubt(EncodedRow key, Ambiguity why) {
     if (ambiguous.get() == null && !erased.test().test(key.key())) {
       ambiguous.compareAndSet(null, new Ambiguous(BytesJson.quote(key.key()), why));
-    }
-  }
-
-  private void overrule(EncodedRow key, long revert) {
-    if (overruled.get() == null && !erased.test().test(key.key())) {
-      overruled.set(new Found.Overruled(BytesJson.quote(key.key()), revert));
     }
   }
 
@@ -203,8 +208,7 @@ public final class Findings implements Closeable {
         sawDeadline,
         fittedToBase,
         newlyOverfull.get(),
-        misfit.get(),
-        overruled.get());
+        misfit.get());
   }
 
   /** Null unless a build of changed rows is being stored. The caller closes them. */

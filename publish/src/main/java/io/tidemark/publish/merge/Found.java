@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param fittedToBase whether it would have other rows beside another base, or at another position
  * @param newlyOverfull a row that came past the limit and stays so, though no base's is
  * @param misfit in words, a logged change that does not fit it
- * @param overruled a row in which a revert's values stand where the job's should
  */
 public record Found(
     @Nullable Ambiguous ambiguous,
@@ -19,15 +18,11 @@ public record Found(
     boolean sawDeadline,
     boolean fittedToBase,
     @Nullable EncodedRow newlyOverfull,
-    @Nullable String misfit,
-    @Nullable Overruled overruled) {
+    @Nullable String misfit) {
   /** A row with a counter that can be read in two ways, and its key in quotes. */
   public record Ambiguous(String key, Ambiguity why) {}
 
-  /** A row's key in quotes, and the revert's version. */
-  public record Overruled(String key, long version) {}
-
-  public static final Found NOTHING = new Found(null, Weight.NONE, false, false, null, null, null);
+  public static final Found NOTHING = new Found(null, Weight.NONE, false, false, null, null);
 
   public Found plus(Found other) {
     return new Found(
@@ -36,7 +31,6 @@ public record Found(
         sawDeadline || other.sawDeadline,
         fittedToBase || other.fittedToBase,
         newlyOverfull != null ? newlyOverfull : other.newlyOverfull,
-        misfit != null ? misfit : other.misfit,
-        overruled != null ? overruled : other.overruled);
+        misfit != null ? misfit : other.misfit);
   }
 }

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link BuildEdits} of the builds that a job has not seen. Safe on any thread. */
@@ -85,15 +86,29 @@ public final class LaterBuilds implements AutoCloseable {
 
   private final Stamp stamp;
   private final BareRows bareRows;
+
+  /** The rows that reverts have changed since. Only the base has those mended. */
+  private final Divergence mended;
+
   private final List<Recorded> records = new ArrayList<>();
 
   /** By number, those of the versions with their intact rows that are still stored. */
   private final Map<Long, StoredChain> intact = new HashMap<>();
 
-  LaterBuilds(RowSite site, List<Kept> builds, Stamp stamp, long position, Job job)
+  LaterBuilds(
+      RowSite site, List<Kept> builds, List<Published> reverts, Stamp stamp, long position, Job job)
       throws IOException {
     this.stamp = stamp;
     bareRows = new BareRows(site, stamp, job);
+    long oldest = builds.stream().mapToLong(Kept::version).min().orElseThrow();
+    mended =
+        new Divergence(
+            site,
+            reverts.stream()
+                .filter(revert -> revert.number() > oldest)
+                .flatMap(revert -> Stream.ofNullable(revert.terms().edits()))
+                .toList(),
+            job);
     try {
       for (Kept build : builds.stream().sorted(Comparator.comparingLong(Kept::version)).toList()) {
         ChunkId edits = build.edits().manifest();
@@ -139,6 +154,7 @@ public final class LaterBuilds implements AutoCloseable {
     var bare = new HashMap<EncodedRow, List<BareRows.Entry>>();
     var earlier = new HashMap<Long, Keys>();
     var recorded = new HashMap<Long, Keys>();
+    Keys reverted = mended.in(partition);
     edits.forEach((key, edit) -> {
       if (!next.knows(key)) {
         return;
@@ -155,7 +171,10 @@ public final class LaterBuilds implements AutoCloseable {
         } else {
           next.set(key, EncodedRow.of(key.key(), tags));
         }
-      } else if (edit.whole || edit.intactIn == Kept.NEWEST) {
+      } else if (edit.whole
+          || edit.intactIn == Kept.NEWEST
+          || reverted == null
+          || reverted.contains(key)) {
         next.set(key, base.get(key));
       } else if (edit.left != null) {
         next.set(key, edit.left.row);
@@ -318,6 +337,7 @@ public final class LaterBuilds implements AutoCloseable {
     for (StoredChain stored : intact.values()) {
       stored.close();
     }
+    mended.close();
     bareRows.close();
   }
 }

@@ -104,7 +104,8 @@ public final class Retrace implements Closeable {
     }
   }
 
-  private @Nullable StoredChunks<DeltaChunk> open(@Nullable Transfer delta, BuildSite site, Job job) {
+  private @Nullable StoredChunks<DeltaChunk> open(
+      @Nullable Transfer delta, BuildSite site, Job job) {
     return delta == null
         ? null
         : opened(

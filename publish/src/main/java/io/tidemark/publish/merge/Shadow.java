@@ -200,7 +200,8 @@ final class Shadow {
     boolean bare = next != null && nexts.isEmpty();
     boolean comes = old == null && bare;
     boolean whole =
-        rest.hear(version, deleted || comes, deletes || (edit != null && (comes || edited.isEmpty())))
+        rest.hear(
+                version, deleted || comes, deletes || (edit != null && (comes || edited.isEmpty())))
             && takesValue(rest);
     if (any || whole) {
       boolean exists = !tags.isEmpty() || (next != null && (own != null || (whole && bare)));
@@ -216,7 +217,8 @@ final class Shadow {
   @Nullable EncodedRow mended(@Nullable EncodedRow actual, @Nullable EncodedRow replayed) {
     Map<ByteBuffer, Value> tags = LaterBuilds.tags(actual);
     Map<ByteBuffer, Value> right = LaterBuilds.tags(replayed);
-    for (ByteBuffer name : Stream.concat(tags.keySet().stream(), right.keySet().stream()).toList()) {
+    for (ByteBuffer name :
+        Stream.concat(tags.keySet().stream(), right.keySet().stream()).toList()) {
       if (tag(name).own && !tag(name).misfit) {
         tags.compute(name, (_, _) -> right.get(name));
       }

@@ -12,7 +12,6 @@ import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.merge.Step;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +86,9 @@ record Ancestry(
         .orElse(null);
   }
 
-  /** The first position at which the past has its rows. A rollback's link is as old as its table. */
+  /**
+   * The first position at which the past has its rows. A rollback's link is as old as its table.
+   */
   private long storedFrom(long version) {
     Past.Era era = eras.get(firstOf(version, eras));
     return terms(version).rollbackOf() == 0 ? era.chain().last().position() : era.position();

@@ -4,8 +4,6 @@ import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.RevertReport;
 import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Features;
-import io.tidemark.core.TagCursor;
-import io.tidemark.core.Tags;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.origin.control.Basis;
@@ -24,7 +22,6 @@ import io.tidemark.publish.merge.Step;
 import io.tidemark.publish.roll.Misfits;
 import io.tidemark.publish.rows.EncodedRow;
 import io.tidemark.publish.rows.KeyFilter;
-import io.tidemark.publish.rows.Rows;
 import io.tidemark.publish.work.Job;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -107,9 +104,7 @@ public record Revert(
               "reverting",
               Partitions.COUNT,
               retrace.weight(bad.count),
-              partition ->
-                  () ->
-                      compare(retrace.read(partition), times.now(), erased.test()),
+              partition -> () -> compare(retrace.read(partition), times.now(), erased.test()),
               part -> {
                 Export.send(part.lines, out);
                 counts[0] += part.rows;
@@ -124,10 +119,12 @@ public record Revert(
     Basis nightly =
         history.wholeBuildBehind(history.get(live.version()).orElseThrow()).terms().basis();
     boolean readsSources = nightly != null && nightly.offsets() != null;
-    Set<String> fed = sources.stream().filter(bad.firstOffsets::containsKey).collect(Collectors.toSet());
+    Set<String> fed =
+        sources.stream().filter(bad.firstOffsets::containsKey).collect(Collectors.toSet());
     boolean records = whole.catalog().features().contains(Features.RELEASE_5_1);
     return new RevertReport(
-        new Reverted(writer, fed, bad.after, bad.through, overBuilds, records ? bad.firstOffsets : null),
+        new Reverted(
+            writer, fed, bad.after, bad.through, overBuilds, records ? bad.firstOffsets : null),
         bad.count,
         counts[0],
         counts[1],

@@ -6,6 +6,7 @@ import io.tidemark.publish.build.RowSite;
 import io.tidemark.publish.log.Log;
 import io.tidemark.publish.log.Logged;
 import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.log.VoidChanges;
 import io.tidemark.publish.rows.EncodedRow;
 import io.tidemark.publish.rows.KeyFilter;
 import io.tidemark.publish.rows.Keys;
@@ -37,11 +38,12 @@ public final class RollForward implements Closeable {
   private static final int DECODED = 5;
 
   private final RowSite site;
-  private final LogRecords records = new LogRecords();
+  private final LogRecords records;
   private final Spill spill;
   private final Doubts doubts;
   private final long after;
-  private final Horizons horizons = new Horizons();
+  private final Horizons horizons;
+  private final @Nullable VoidChanges leftOut;
   private long through;
   private boolean torn;
   private long time;
@@ -52,7 +54,27 @@ public final class RollForward implements Closeable {
     this.after = after;
     through = after;
     doubts = new Doubts(site.sources());
+    records = new LogRecords();
+    horizons = new Horizons();
+    leftOut = null;
     spill = new Spill(site.scratch());
+  }
+
+  private RollForward(RollForward whole, VoidChanges leftOut) {
+    this.leftOut = leftOut;
+    site = whole.site;
+    records = whole.records;
+    spill = whole.spill;
+    doubts = whole.doubts;
+    after = whole.after;
+    horizons = whole.horizons;
+    through = whole.through;
+    time = whole.time;
+  }
+
+  /** The same stretch as if some changes had never been made. Do not extend or close it. */
+  public RollForward without(VoidChanges changes) {
+    return changes.isEmpty() ? this : new RollForward(this, changes);
   }
 
   /** Spills the log on through the position to roll to, unless it has got that far. */
@@ -215,6 +237,10 @@ public final class RollForward implements Closeable {
     }
 
     private List<Logged> exact(List<Logged> piece) {
+      VoidChanges voids = leftOut;
+      if (voids != null) {
+        piece.removeIf(logged -> voids.has(logged.position()));
+      }
       Keys scope = keys;
       if (scope != null) {
         piece.removeIf(logged -> !scope.contains(EncodedRow.ofKey(logged.change().key())));

@@ -150,9 +150,9 @@ public final class LeaderClock {
   }
 
   /**
-   * Whether these clocks show that a time lacks no outage. A majority must agree with each other,
-   * and not have passed it. Clocks that are behind the log may be the wrong ones, so they prove
-   * nothing against one that has passed it.
+   * Whether these clocks show that a time lacks no outage. The latest must be at that time, or else
+   * a majority must agree with each other, and not have passed it. Clocks that are behind the log
+   * may be the wrong ones, so they prove nothing against one that has passed it.
    */
   private boolean confirm(long[] walls, long nanos) {
     int last = witnesses() - 1;
@@ -162,7 +162,8 @@ public final class LeaderClock {
     long passed = notPassedNanos(walls) - nanos;
     long latest = MILLISECONDS.toNanos(walls[walls.length - 1] - downMillis) - nanos;
     boolean areBehind = passed < -MILLISECONDS.toNanos(AGREED_MILLIS);
-    return agree && (areBehind ? latest : passed) < DOUBTFUL_NANOS;
+    return Math.abs(latest) < DOUBTFUL_NANOS
+        || (agree && (areBehind ? latest : passed) < DOUBTFUL_NANOS);
   }
 
   /** Whether the time by which tags expire may lack part of an outage. Safe on any thread. */

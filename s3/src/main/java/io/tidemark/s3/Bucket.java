@@ -57,12 +57,13 @@ final class Bucket {
     return "s3://" + name + "/" + key;
   }
 
-  /** The library finds the credentials, region and endpoint where AWS's own tools do. */
+  /** The library finds the region and endpoint where AWS's own tools do. */
   private synchronized S3Client client() {
     if (client == null) {
       var builder =
           S3Client.builder()
               .region(region())
+              .credentialsProvider(ChosenCredentials.provider())
               // Uploads carry an MD5, which every store checks. Many refuse the newer checksums.
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)

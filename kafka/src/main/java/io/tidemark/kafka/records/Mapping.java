@@ -1,5 +1,6 @@
 package io.tidemark.kafka.records;
 
+import java.util.Optional;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
@@ -65,11 +66,32 @@ public final class Mapping {
       }
       for (Fields one : each == null ? List.of(fields) : fields.each(each)) {
         if (when.stream().allMatch(condition -> !condition.isOfItem() || condition.holds(one))) {
-          filled.accept(part.fill(one));
+          tidied(part.fill(one)).ifPresent(filled);
         }
       }
       return true;
     }
+  }
+
+  /**
+   * A record's lists may be empty, or hold nulls. Only tags expire, so a change with none has no
+   * lifetime, and a {@code set_tags} with none is no change.
+   */
+  private static Optional<JsonNode> tidied(JsonNode filled) {
+    if (!(filled instanceof ObjectNode change)) {
+      return Optional.of(filled);
+    }
+    if (change.path("names").isArray() || change.path("names").isNull()) {
+      List<JsonNode> names = change.path("names").valueStream().filter(it -> !it.isNull()).toList();
+      change.putArray("names").addAll(names);
+    }
+    JsonNode tags = change.path("tags");
+    if (!tags.isContainer() || !tags.isEmpty()) {
+      return Optional.of(change);
+    }
+    return change.path("op").asString("").equals("set_tags")
+        ? Optional.empty()
+        : Optional.of(change.remove(List.of("ttl", "expires")));
   }
 
   private final List<Rule> rules;

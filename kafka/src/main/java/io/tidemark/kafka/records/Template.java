@@ -1,5 +1,6 @@
 package io.tidemark.kafka.records;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.PackedFloats;
@@ -37,21 +38,20 @@ interface Template {
 
   /** An entry whose value is null is left out. */
   private static Template ofObject(JsonNode json, Consumer<Fields.Name> named) {
-    record Entry(String source, List<Fields.Name> lists, Template name, Template value) {}
+    record Entry(String source, @Nullable MatchResult list, Template name, Template value) {}
     List<Entry> entries =
         json.propertyStream()
             .map(each ->
                 new Entry(
                     each.getKey(),
-                    listsIn(each.getKey()),
+                    listsIn(each.getKey()).stream().findFirst().orElse(null),
                     ofText(each.getKey(), true, named),
                     of(each.getValue(), named)))
             .toList();
     return fields -> {
       var object = Fields.NODES.objectNode();
       for (Entry entry : entries) {
-        for (Fields one :
-            entry.lists.isEmpty() ? List.of(fields) : fields.each(entry.lists.getFirst())) {
+        for (Fields one : entry.list == null ? List.of(fields) : items(entry.list, fields)) {
           JsonNode value = entry.value.fill(one);
           JsonNode earlier =
               value.isNull() ? null : object.replace(text(entry.name, one, entry.source), value);
@@ -65,11 +65,14 @@ interface Template {
     };
   }
 
-  private static List<Fields.Name> listsIn(String source) {
-    return PART.matcher(source)
-        .results()
-        .filter(part -> ":each".equals(part.group(2)))
-        .map(part -> Fields.Name.of(part.group(1)))
+  private static List<MatchResult> listsIn(String source) {
+    return PART.matcher(source).results().filter(part -> ":each".equals(part.group(2))).toList();
+  }
+
+  /** A null is no id, as in Parquet, unless the name gives a default for it. */
+  private static List<Fields> items(MatchResult list, Fields fields) {
+    return fields.each(Fields.Name.of(list.group(1))).stream()
+        .filter(one -> list.group(3) != null || !one.item().isNull())
         .toList();
   }
 

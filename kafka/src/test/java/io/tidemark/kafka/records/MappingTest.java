@@ -58,6 +58,27 @@ class MappingTest {
   }
 
   @Test
+  void aListOfIdsIsASetThatMayBeEmpty() {
+    String rule = "{'op': '%s', 'key': 'k', 'tags': {'seg:${ids:each}': ''}, %s}";
+    String count = "{'op': 'increment', 'key': 'k', 'name': 'n', 'by': 1}";
+    for (String lifetime : List.of("'ttl': '1h'", "'expires': 4000000000")) {
+      String sets = "[" + rule.formatted("set_tags", lifetime) + ", " + count + "]";
+      for (String none : List.of("{'ids': []}", "{'ids': null}", "{'ids': [null]}")) {
+        gives(sets, none, count);
+        gives(rule.formatted("put", lifetime), none, "{'op': 'put', 'key': 'k', 'tags': {}}");
+      }
+      gives(
+          rule.formatted("put", lifetime),
+          "{'ids': [7, null, 7]}",
+          "{'op': 'put', 'key': 'k', 'tags': {'seg:7': ''}, %s}".formatted(lifetime));
+    }
+    gives(
+        "{'op': 'remove_tags', 'key': 'k', 'names': '${ids}'}",
+        "{'ids': ['a', null, 'a']}",
+        "{'op': 'remove_tags', 'key': 'k', 'names': ['a']}");
+  }
+
+  @Test
   void aTombstoneThatNoRuleIsForDeletesNothing() {
     var mapping =
         new Mapping(json("{'when': {'@key.kind': 'user'}, 'op': 'delete', 'key': 'u-${@key.id}'}"));

@@ -179,6 +179,29 @@ class KafkaIngestTest extends WithKafka {
   }
 
   @Test
+  void aDryRunLooksBehindAnAbortedTransaction() throws Exception {
+    try (var producer = producer("hidden", 1, Map.of("transactional.id", "hider"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("hidden", "not json"));
+      producer.commitTransaction();
+      producer.beginTransaction();
+      for (int i = 0; i < 500; i++) {
+        producer.send(new ProducerRecord<>("hidden", increment("h", "n", 1)));
+      }
+      producer.flush();
+      producer.abortTransaction();
+      // It can begin only once the markers are written.
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("hidden", increment("h", "n", 1))).get();
+      producer.abortTransaction();
+    }
+    var outcome = origin.run(arguments("hidden", "--dry-run").toArray());
+    assertThat(outcome.out()).as(outcome.err()).contains("0 of 1 record");
+    assertThat(outcome.code()).isOne();
+  }
+
+  @Test
   void badRecordsAreSetAsideAndAbortedOnesNeverSeen() throws Exception {
     try (var producer = producer("mixed", 2, Map.of("transactional.id", "t"))) {
       Consumer<String> send = value -> producer.send(new ProducerRecord<>("mixed", 0, null, value));

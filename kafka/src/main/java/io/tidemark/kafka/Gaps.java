@@ -71,9 +71,15 @@ final class Gaps {
       if (batch.isControlBatch()) {
         aborted.removeIf(covers);
       }
+      if (hidden) {
+        // Whatever compaction has taken out of it was no change either.
+        dropBefore(batch.baseOffset());
+        takeBefore(batch.nextOffset());
+        continue;
+      }
       for (var record : batch) {
         dropBefore(record.offset());
-        if (!takeBefore(record.offset() + 1).isEmpty() && !hidden) {
+        if (!takeBefore(record.offset() + 1).isEmpty()) {
           throw new NotLeaderOrFollowerException(
               "the consumer read a replica that lacks offset %d, which the leader has"
                   .formatted(record.offset()));

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import java.util.HashMap;
 import io.tidemark.transfer.Failure;
 import java.time.Duration;
 import java.util.List;
@@ -32,22 +33,35 @@ public final class TopicSample {
         throw new Failure("Kafka has no topic " + topic);
       }
       consumer.assign(partitions);
-      var ends = consumer.endOffsets(partitions, limit);
-      // A transaction's end takes an offset too.
-      ends.forEach((id, end) -> consumer.seek(id, Math.max(0, end - 2L * count)));
-      var latest = new PriorityQueue<ConsumerRecord<byte[], byte[]>>(TopicSample::byTime);
+      var ends = new HashMap<>(consumer.endOffsets(partitions, limit));
+      var starts = consumer.beginningOffsets(partitions, limit);
       long deadline = System.nanoTime() + limit.toNanos();
-      while (ends.entrySet().stream()
-          .anyMatch(end -> consumer.position(end.getKey(), limit) < end.getValue())) {
-        if (System.nanoTime() - deadline > 0) {
-          throw new TimeoutException("a partition of %s is silent".formatted(topic));
+      var latest = new PriorityQueue<ConsumerRecord<byte[], byte[]>>(TopicSample::byTime);
+      // Markers, aborted records and compacted ones take offsets too, so it may have to go on back.
+      for (long span = 2L * count; latest.size() < count && !ends.isEmpty(); span *= 8) {
+        var firsts = new HashMap<TopicPartition, Long>();
+        for (var end : ends.entrySet()) {
+          long start = starts.getOrDefault(end.getKey(), 0L);
+          firsts.put(end.getKey(), Math.max(start, end.getValue() - span));
         }
-        for (var record : consumer.poll(POLL)) {
-          latest.add(record);
-          if (latest.size() > count) {
-            latest.remove();
+        consumer.assign(firsts.keySet());
+        firsts.forEach(consumer::seek);
+        while (ends.entrySet().stream()
+            .anyMatch(end -> consumer.position(end.getKey(), limit) < end.getValue())) {
+          if (System.nanoTime() - deadline > 0) {
+            throw new TimeoutException("a partition of %s is silent".formatted(topic));
+          }
+          for (var record : consumer.poll(POLL)) {
+            if (record.offset() < ends.getOrDefault(new TopicPartition(topic, record.partition()), 0L)) {
+              latest.add(record);
+            }
+            if (latest.size() > count) {
+              latest.remove();
+            }
           }
         }
+        ends.putAll(firsts);
+        ends.entrySet().removeAll(starts.entrySet());
       }
       return latest.stream().sorted(TopicSample::byTime).toList();
     }

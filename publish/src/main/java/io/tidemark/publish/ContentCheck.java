@@ -1,5 +1,8 @@
 package io.tidemark.publish;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.Set;
+import java.util.List;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.status.Words;
 import io.tidemark.core.BatchIndex;
@@ -12,7 +15,6 @@ import io.tidemark.publish.build.Measures;
 import io.tidemark.publish.content.TagTally;
 import io.tidemark.publish.work.Job;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.stream.Collectors;
 
@@ -34,7 +36,10 @@ final class ContentCheck {
     if (given < MIN_ROWS) {
       return;
     }
-    var harms = new ArrayList<>(draft.difference().tags().harms(given / 2));
+    TagTally tally = draft.difference().tags();
+    Set<String> shapes = tally.shapes();
+    var counters = new HashSet<String>();
+    List<TagTally.Harm> harms = tally.harms(given / 2, counters);
     // A job may well reset or drop counters. Only a build that would be refused pays for the
     // search.
     var seen = new HashSet<ByteBuffer>();
@@ -42,6 +47,7 @@ final class ContentCheck {
     for (var batches = site.log().range(after, draft.position());
         !harms.isEmpty() && batches.hasNext();
         job.check()) {
+      int known = counters.size();
       var batch = BatchIndex.of(batches.next());
       for (int i = 0; i < batch.size(); i++) {
         TagCursor tag =
@@ -50,9 +56,13 @@ final class ContentCheck {
                 : Tags.EMPTY.cursor();
         // Most increments are of a few names.
         if (tag.next() && (seen.size() == NAMES_SEEN || seen.add(ByteBuffer.wrap(tag.name())))) {
-          harms.removeIf(harm -> harm.concerns(tag.name()));
+          String shape = TagTally.shapeOf(new String(tag.name(), ISO_8859_1));
+          if (shapes.contains(shape)) {
+            counters.add(shape);
+          }
         }
       }
+      harms = counters.size() > known ? tally.harms(given / 2, counters) : harms;
     }
     if (!harms.isEmpty()) {
       throw new NotAllowedException(

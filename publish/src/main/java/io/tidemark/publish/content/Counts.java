@@ -60,6 +60,13 @@ final class Counts {
     return oldValues.size() < MANY || newValues.isEmpty() ? 0 : Collections.max(newValues.values());
   }
 
+  /** In how many rows it may be ruined, once more rows have been added to these. */
+  double harm() {
+    double alike = oldValues.size() < 2 || newValues.isEmpty() ? 0 : Collections.max(newValues.values());
+    // Some rows get the same value by chance, so that weighs less.
+    return Math.max(Math.max(vanished, undated), alike / 2);
+  }
+
   boolean lacksSample(boolean had, boolean has) {
     return samples.stream()
         .noneMatch(each -> (each.before() != null) == had && (each.after() != null) == has);

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * The tags whose names agree up to their first separator or digit, such as {@code seg:*}. They lie
  * together in a row. A name with neither is a family of its own.
  *
- * @param names those with the most rows, as a table can have millions. Each byte is a character
+ * @param names those with the most harm, and then the most rows, as a table can have millions. Each byte is a character
  * @param crowded whether any have been left out
  */
 record Family(Counts all, Map<String, Counts> names, boolean crowded) {
@@ -50,14 +50,26 @@ record Family(Counts all, Map<String, Counts> names, boolean crowded) {
   Family trimmed() {
     return names.size() <= NAMES_KEPT
         ? this
-        : new Family(all, heaviest(names, NAMES_KEPT, Counts::total), true);
+        : new Family(all, heaviest(names, NAMES_KEPT, Counts::harm, Counts::total), true);
   }
 
-  static <T> Map<String, T> heaviest(Map<String, T> all, int most, ToDoubleFunction<T> rows) {
+  /** The most that it or any of its names has. */
+  double harm() {
+    return names.values().stream().mapToDouble(Counts::harm).reduce(all.harm(), Math::max);
+  }
+
+  static <T> Map<String, T> heaviest(
+      Map<String, T> all, int most, ToDoubleFunction<T> harm, ToDoubleFunction<T> rows) {
+    record Ranked<T>(Map.Entry<String, T> entry, double harm, double rows) {}
     return all.entrySet().stream()
+        .map(each ->
+            new Ranked<>(
+                each, harm.applyAsDouble(each.getValue()), rows.applyAsDouble(each.getValue())))
         .sorted(
-            Comparator.comparingDouble(
-                (Map.Entry<String, T> each) -> -rows.applyAsDouble(each.getValue())))
+            Comparator.<Ranked<T>>comparingDouble(Ranked::harm)
+                .thenComparingDouble(Ranked::rows)
+                .reversed())
+        .map(Ranked::entry)
         .limit(most)
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }

@@ -1,5 +1,7 @@
 package io.tidemark.publish.content;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -31,15 +33,6 @@ public final class TagTally {
 
   /** What a build does to a tag in so many rows. {@code tag} is a name, or a family's label. */
   public record Harm(String tag, String what, long rows) {
-    /** Whether it is about this tag, or the same with other digits, such as those of a date. */
-    public boolean concerns(byte[] name) {
-      return DIGITS
-              .matcher(tag)
-              .replaceAll("0")
-              .equals(DIGITS.matcher(new String(name, ISO_8859_1)).replaceAll("0"))
-          || tag.equals(Family.labelOf(name, 0, name.length));
-    }
-
     public String describe() {
       return "the tag %s would %s in %s rows"
           .formatted(BytesJson.quote(tag.getBytes(ISO_8859_1)), what, Words.count(rows));
@@ -53,7 +46,7 @@ public final class TagTally {
     boolean tooMany = families.size() > FAMILIES_KEPT;
     this.families =
         tooMany
-            ? Family.heaviest(families, FAMILIES_KEPT / 2, each -> each.all().total())
+            ? Family.heaviest(families, FAMILIES_KEPT / 2, Family::harm, each -> each.all().total())
             : families;
     this.estimated = estimated || tooMany;
   }
@@ -67,28 +60,65 @@ public final class TagTally {
     return new TagTally(both, estimated || other.estimated);
   }
 
-  /** The three plain kinds of ruin, where they befall more than so many rows. */
-  public List<Harm> harms(long mostRows) {
+  /** What a name shares with those that differ only in their digits, such as those of a date. */
+  public static String shapeOf(String name) {
+    return DIGITS.matcher(name).replaceAll("0");
+  }
+
+  /** Those of the names that it has kept. */
+  public Set<String> shapes() {
+    return families.values().stream()
+        .flatMap(family -> family.names().keySet().stream())
+        .map(TagTally::shapeOf)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * The three plain kinds of ruin, where they befall more than so many rows.
+   *
+   * @param counters the shapes of the names that a job may well reset or drop
+   */
+  public List<Harm> harms(long mostRows, Set<String> counters) {
     var harms = new ArrayList<Harm>();
     new TreeMap<>(families)
         .forEach((label, family) -> {
           int before = harms.size();
           new TreeMap<>(family.names())
-              .forEach((name, counts) -> addHarms(name, counts, mostRows, harms));
+              .forEach((name, counts) ->
+                  harms(name, counts, mostRows)
+                      .filter(_ -> !counters.contains(shapeOf(name)))
+                      .forEach(harms::add));
           if (harms.size() == before) {
-            addHarms(label, family.all(), mostRows, harms);
+            harms(label, family.all(), mostRows)
+                .filter(_ -> exceedsCounters(family, mostRows, counters))
+                .forEach(harms::add);
           }
         });
     return harms;
   }
 
-  private static void addHarms(String tag, Counts counts, long mostRows, List<Harm> harms) {
-    Stream.of(
+  /**
+   * Whether a family's harm stands without that of its counters. Where only some of its names are
+   * known, they stand for the rest.
+   */
+  private static boolean exceedsCounters(Family family, long mostRows, Set<String> counters) {
+    List<Counts> rest =
+        family.names().entrySet().stream()
+            .filter(name -> !counters.contains(shapeOf(name.getKey())))
+            .map(Map.Entry::getValue)
+            .toList();
+    return rest.size() == family.names().size()
+        || (family.crowded()
+            ? 2 * rest.size() > family.names().size()
+            : rest.stream().mapToDouble(Counts::total).sum() > mostRows);
+  }
+
+  private static Stream<Harm> harms(String tag, Counts counts, long mostRows) {
+    return Stream.of(
             new Harm(tag, "vanish", Math.round(counts.vanished)),
             new Harm(tag, "lose its deadline", Math.round(counts.undated)),
             new Harm(tag, "fall from many values to one", Math.round(counts.flattened())))
-        .filter(harm -> harm.rows > mostRows)
-        .forEach(harms::add);
+        .filter(harm -> harm.rows > mostRows);
   }
 
   public TagReport report() {

@@ -1,5 +1,6 @@
 package io.tidemark.publish.content;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,7 +73,7 @@ class TagTallyTest {
   })
   void onlyPlainRuinIsHarm(String before, @Nullable String after, @Nullable String harm) {
     assertThat(
-            tally(before, after).harms(ROWS / 2).stream()
+            tally(before, after).harms(ROWS / 2, Set.of()).stream()
                 .map(each -> each.tag() + " " + each.what()))
         .isEqualTo(Stream.ofNullable(harm).toList());
   }
@@ -109,7 +110,45 @@ class TagTallyTest {
       sum = sum.plus(one.finish());
     }
 
-    assertThat(sum.harms(ROWS / 2)).extracting(TagTally.Harm::tag).containsExactly("consent");
+    assertThat(sum.harms(ROWS / 2, Set.of())).extracting(TagTally.Harm::tag).containsExactly("consent");
     assertThat(FieldWriter.toBytes(sum::write).length).isLessThan(100_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"f%d, f99", "score%c%c, lost"})
+  void ruinShowsAmongNamesThatChangeInMoreRows(String harmless, String lost) {
+    TagTally sum = TagTally.NONE;
+    for (int i = 0; i < ROWS; i++) {
+      var names = new StringBuilder();
+      for (int n = 0; n < 600; n++) {
+        names.append(
+            harmless.contains("%d")
+                ? harmless.formatted(100 + n)
+                : harmless.formatted('a' + n / 26, 'a' + n % 26));
+        names.append("=# ");
+      }
+      var one = new Tallier(NOW, 1, false);
+      one.add(
+          new byte[1],
+          row(names.toString().replace("#", "0." + i) + (i % 4 > 0 ? lost + "=1" : "")),
+          row(names.toString().replace("#", "1." + i)));
+      sum = sum.plus(one.finish());
+    }
+
+    assertThat(sum.harms(ROWS / 2, Set.of())).extracting(TagTally.Harm::tag).containsExactly(lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "seg:#=1 x=1,                 seg:7:clicks, seg:*",
+    "seg:#=1 seg:7:clicks=1 x=1,  seg:7:clicks, seg:*",
+    "cap:#=1 x=1,                 cap:7,",
+    "cap:day=1 cap:week=1 x=1,    cap:day,      cap:week",
+    "cap:day=1 x=1,               cap:day,"
+  })
+  void aCounterExcusesOnlyItsOwnName(String before, String counter, @Nullable String harmed) {
+    assertThat(tally(before, "x=1").harms(ROWS / 2, Set.of(TagTally.shapeOf(counter))))
+        .extracting(TagTally.Harm::tag)
+        .isEqualTo(Stream.ofNullable(harmed).toList());
   }
 }

@@ -12,6 +12,8 @@ class WriteMetricsTest extends TableStory {
   @Test
   void savedWritesAreTimedAndRefusedOnesCounted() {
     put("default", "one");
+    assertThat(new String(origin.http().call(Call.get("/metrics")), UTF_8))
+        .contains("{error=\"bad_request\"} 0", "{error=\"not_a_number\"} 0");
     assertThatThrownBy(() -> origin.write("{")).isInstanceOf(RefusedException.class);
 
     assertThat(new String(origin.http().call(Call.get("/metrics")), UTF_8))

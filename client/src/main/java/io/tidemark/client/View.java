@@ -89,6 +89,11 @@ public final class View implements AutoCloseable {
     return count(count, view.getAll(keys, count, into));
   }
 
+  /** Brings these keys' rows into the processor's cache, for reads to come. It counts as none. */
+  public void prefetch(List<byte[]> keys) {
+    var _ = view.getAll(keys);
+  }
+
   private int count(int asked, int found) {
     lookups += asked;
     misses += asked - found;

@@ -1,5 +1,8 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.origin.ledger.Outcome;
+import java.util.stream.Stream;
+import java.util.List;
 import io.tidemark.node.Metrics;
 import io.tidemark.node.Timings;
 import io.tidemark.node.http.ApiException;
@@ -11,10 +14,26 @@ import java.util.function.Supplier;
 
 /** How long the writes that come to this origin take, and why some are not saved. */
 final class WriteMetrics {
+  /** The codes with which a write is refused before it is proposed. */
+  private static final List<String> OF_THE_DOOR =
+      List.of(
+          "ambiguous_name",
+          "bad_change",
+          "bad_request",
+          "forbidden",
+          "internal",
+          "seeding",
+          "too_large",
+          "unavailable",
+          "wrong_log");
+
   private final Timings saved = new Timings();
   private final Map<String, Long> refusals = new ConcurrentHashMap<>();
 
   void register(Metrics metrics) {
+    // Prometheus sees no rise in a series' first sample.
+    Stream.concat(Stream.of(Outcome.Reason.values()).map(Outcome.Reason::code), OF_THE_DOOR.stream())
+        .forEach(code -> refusals.putIfAbsent(code, 0L));
     metrics.histogram("write_seconds", "From a write's last byte until it is saved.", saved);
     metrics.counter(
         "write_refusals_total",

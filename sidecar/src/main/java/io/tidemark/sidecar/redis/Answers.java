@@ -209,7 +209,7 @@ final class Answers {
   }
 
   void readAhead(List<byte[]> keys) {
-    view().getAll(keys);
+    view().prefetch(keys);
   }
 
   private boolean find(byte[] key) {

@@ -1,5 +1,7 @@
 package io.tidemark.sidecar.redis;
 
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +30,22 @@ class ConnectionTest {
       assertThat(reply.toString(UTF_8)).startsWith(refusal);
       reply.release();
       channel.finishAndReleaseAll();
+    }
+  }
+
+  @Test
+  void pipelinedReadsAreCountedOnce() {
+    try (var table = new FakeSubscriber()) {
+      table.publish(Map.of("other", Map.of()));
+      var channel =
+          new EmbeddedChannel(
+              new Connection(new TableChoice(table, _ -> true), new MemoryBudget(4_000_000)));
+      String read = "*3\r\n$4\r\nHGET\r\n$1\r\nk\r\n$1\r\na\r\n";
+      channel.writeInbound(Unpooled.wrappedBuffer(read.repeat(100).getBytes(UTF_8)));
+      channel.runPendingTasks();
+      channel.finishAndReleaseAll();
+      assertThat(table.reads().keys()).isEqualTo(100);
+      assertThat(table.reads().misses()).isEqualTo(100);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,27 @@ class ErasedBacklogTest {
     fallBehind();
     send(put("ann"));
     assertThat(origin.rows()).hasSize(2);
+  }
+
+  @Test
+  void aRecordPastAnEndThatWasReadAfterTheErasureIsSavedThoughAnotherSourceIsBehind() {
+    String behind = json("{'feed': 's', 'token': %s, 'ends': {'s-0': %d, 's-1': 9}}");
+    BiConsumer<String, Integer> report =
+        (token, end) ->
+            origin.call(
+                Call.post("/v1/feeds/proof").json(behind.formatted(token, end).getBytes(UTF_8)));
+    report.accept("null", -1);
+    String early = token();
+    erase("ann");
+    report.accept(early, -1);
+    report.accept(token(), 0);
+    erase("bob");
+
+    send(put("ann"));
+    assertThat(origin.rows()).isEmpty();
+    send(RETURNS);
+    send(put("bob"));
+    assertThat(origin.rows()).containsExactly(json("{'key':'ann','tags':{'back':'1'}}"));
   }
 
   /** One record for ann, a campaign and bob's erasure, and a second for the campaign alone. */

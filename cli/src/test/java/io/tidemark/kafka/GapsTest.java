@@ -13,9 +13,12 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +62,30 @@ class GapsTest {
           .isInstanceOf(RetriableException.class)
           .hasMessageContaining("offset " + offset);
     }
+  }
+
+  @Test
+  void aBatchThatCompactionHasEmptiedIsALossUnlessItWasAborted() {
+    ByteBuffer bytes = ByteBuffer.allocate(1_000);
+    DefaultRecordBatch.writeEmptyHeader(
+        bytes,
+        RecordBatch.MAGIC_VALUE_V2,
+        PRODUCER,
+        (short) 0,
+        0,
+        1,
+        3,
+        0,
+        TimestampType.CREATE_TIME,
+        0,
+        true,
+        false);
+    var log = new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip()));
+    assertThat(Gaps.dropped(_ -> log, -1, List.of(), 3)).containsExactly(new Gaps.Range(0, 3));
+
+    log.setAbortedTransactions(
+        List.of(new AbortedTransaction().setProducerId(PRODUCER).setFirstOffset(1)));
+    assertThat(Gaps.dropped(_ -> log, -1, List.of(), 3)).containsExactly(new Gaps.Range(0, 0));
   }
 
   @Test

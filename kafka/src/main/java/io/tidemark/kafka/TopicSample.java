@@ -1,8 +1,8 @@
 package io.tidemark.kafka;
 
-import java.util.HashMap;
 import io.tidemark.transfer.Failure;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Properties;
@@ -52,7 +52,8 @@ public final class TopicSample {
             throw new TimeoutException("a partition of %s is silent".formatted(topic));
           }
           for (var record : consumer.poll(POLL)) {
-            if (record.offset() < ends.getOrDefault(new TopicPartition(topic, record.partition()), 0L)) {
+            if (record.offset()
+                < ends.getOrDefault(new TopicPartition(topic, record.partition()), 0L)) {
               latest.add(record);
             }
             if (latest.size() > count) {

@@ -1,8 +1,7 @@
 package io.tidemark.publish;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Set;
-import java.util.List;
+
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.status.Words;
 import io.tidemark.core.BatchIndex;
@@ -16,6 +15,8 @@ import io.tidemark.publish.content.TagTally;
 import io.tidemark.publish.work.Job;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Refuses a build that does plain harm to a tag in over half of the rows that it gives. */

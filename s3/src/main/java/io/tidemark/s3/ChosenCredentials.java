@@ -24,7 +24,8 @@ final class ChosenCredentials {
   static AwsCredentialsProvider provider() {
     Optional<String> chosen =
         ProfileFileSystemSetting.AWS_PROFILE.getNonDefaultStringValue().filter(it -> !it.isEmpty());
-    if (isSet(SdkSystemSetting.AWS_ACCESS_KEY_ID) && isSet(SdkSystemSetting.AWS_SECRET_ACCESS_KEY)) {
+    if (isSet(SdkSystemSetting.AWS_ACCESS_KEY_ID)
+        && isSet(SdkSystemSetting.AWS_SECRET_ACCESS_KEY)) {
       return DefaultCredentialsProvider.builder().build();
     }
     String name = chosen.orElse("default");

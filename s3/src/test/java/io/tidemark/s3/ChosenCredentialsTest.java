@@ -46,7 +46,9 @@ class ChosenCredentialsTest {
           try (call) {
             call.sendResponseHeaders(200, 0);
             call.getResponseBody()
-                .write("{\"AccessKeyId\": \"POD\", \"SecretAccessKey\": \"secret\", \"Expiration\": \"2099-01-01T00:00:00Z\"}".getBytes(UTF_8));
+                .write(
+                    "{\"AccessKeyId\": \"POD\", \"SecretAccessKey\": \"secret\", \"Expiration\": \"2099-01-01T00:00:00Z\"}"
+                        .getBytes(UTF_8));
           }
         });
     server.createContext(
@@ -63,7 +65,8 @@ class ChosenCredentialsTest {
     System.setProperty("aws.endpointUrl", url);
     System.setProperty("aws.containerCredentialsFullUri", url + "/role");
     System.setProperty("aws.region", "us-east-1");
-    System.setProperty("aws.configFile", Files.writeString(dir.resolve("config"), PROFILES).toString());
+    System.setProperty(
+        "aws.configFile", Files.writeString(dir.resolve("config"), PROFILES).toString());
     System.setProperty("aws.sharedCredentialsFile", dir.resolve("none").toString());
   }
 

@@ -34,6 +34,9 @@ public final class Prover implements AutoCloseable {
   /** Half of the origins' tick, which keeps healthy staleness under 250 ms. */
   private static final Duration ROUND = Duration.ofMillis(50);
 
+  /** A feed with more readings than this that it has yet to save may soon count as behind. */
+  private static final int ROUNDS_BEHIND = 10;
+
   private static final Duration AFTER_FAILURE = Duration.ofMillis(200);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -126,6 +129,9 @@ public final class Prover implements AutoCloseable {
         present(checked.token(), checked.ends());
       }
       return;
+    }
+    if (samples.size() > ROUNDS_BEHIND) {
+      origins.preferWritten(); // It dates erasures by the ends that it hears of.
     }
     boolean proved = present(newest.token(), newest.ends());
     Sample covered = samples.takeCovered(saved);

@@ -50,6 +50,10 @@ final class Samples {
     return null;
   }
 
+  int size() {
+    return waiting.size();
+  }
+
   void clear() {
     waiting.clear();
   }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -54,6 +55,7 @@ public final class Origins implements AutoCloseable {
   private final Set<URI> foreign = ConcurrentHashMap.newKeySet();
   private volatile List<URI> learned = List.of();
   private volatile URI preferred;
+  private volatile @Nullable URI writtenAt;
   private volatile Map<String, String> logHeader = Map.of();
   private volatile @Nullable UUID writtenLog;
   private volatile boolean choosesLog;
@@ -122,8 +124,14 @@ public final class Origins implements AutoCloseable {
    * Keeps later calls to the log that this client writes to, unless one is given. Calls to a chosen
    * node are left free, as they are how a writer finds a restored log.
    */
-  public void writingTo(UUID logId) {
+  public void writingTo(UUID logId, URI origin) {
     writtenLog = logId;
+    writtenAt = origin;
+  }
+
+  /** Starts later calls at the origin that takes this client's writes, if it has sent any. */
+  public void preferWritten() {
+    preferred = Objects.requireNonNullElse(writtenAt, preferred);
   }
 
   private static Map<String, String> headerFor(@Nullable UUID logId) {

@@ -224,9 +224,9 @@ public final class WriteSender implements Carrier {
     long now = System.nanoTime();
     OriginConnection chosen = route.choose(now);
     LineMessage.Standing standing = chosen == null ? null : chosen.standing();
-    if (standing != null) {
+    if (chosen != null && standing != null) {
       log = standing;
-      origins.writingTo(standing.logId());
+      origins.writingTo(standing.logId(), chosen.url);
     }
     for (OriginConnection line : lines) {
       if (line.standing() != null) {

@@ -1,6 +1,5 @@
 package io.tidemark.kafka.records;
 
-import java.util.Optional;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.tidemark.kafka.records;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.PackedFloats;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

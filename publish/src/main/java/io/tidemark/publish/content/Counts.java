@@ -62,7 +62,8 @@ final class Counts {
 
   /** In how many rows it may be ruined, once more rows have been added to these. */
   double harm() {
-    double alike = oldValues.size() < 2 || newValues.isEmpty() ? 0 : Collections.max(newValues.values());
+    double alike =
+        oldValues.size() < 2 || newValues.isEmpty() ? 0 : Collections.max(newValues.values());
     // Some rows get the same value by chance, so that weighs less.
     return Math.max(Math.max(vanished, undated), alike / 2);
   }

@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
  * The tags whose names agree up to their first separator or digit, such as {@code seg:*}. They lie
  * together in a row. A name with neither is a family of its own.
  *
- * @param names those with the most harm, and then the most rows, as a table can have millions. Each byte is a character
+ * @param names those with the most harm, and then the most rows, as a table can have millions. Each
+ *     byte is a character
  * @param crowded whether any have been left out
  */
 record Family(Counts all, Map<String, Counts> names, boolean crowded) {

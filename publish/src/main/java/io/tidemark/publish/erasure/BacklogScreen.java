@@ -9,6 +9,7 @@ import io.tidemark.core.Write;
 import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.IdempotencyKey;
+import io.tidemark.origin.ledger.Moment;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.publish.build.BuildSite;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class BacklogScreen {
   private final ToLongFunction<Feed> lagNanos;
   private final ToLongFunction<Feed> passed;
   private final Map<String, MissedErasures> byFeed = new ConcurrentHashMap<>();
+  private final Map<String, ErasureDates> dates = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Void>> lastInLine = new ConcurrentHashMap<>();
 
   /** {@code catchUp} blocks until this origin has applied all that was acknowledged. */
@@ -81,6 +83,21 @@ public final class BacklogScreen {
     Supplier<CompletableFuture<T>> handOn =
         () -> next.apply(seemsBehind ? filterCaughtUp(save, feed) : filter(save, feed, false));
     return seemsBehind || lastInLine.containsKey(sender) ? inTurn(sender, handOn) : handOn.get();
+  }
+
+  /** Takes where a feed's sources ended after this moment, which it has yet to save. */
+  public void noteEnds(Feed feed, Moment moment, Map<String, Long> ends) {
+    long saved = passed.applyAsLong(feed);
+    long lastErasure = site.erasures().state().last();
+    if (lastErasure > saved) {
+      moment
+          .position(site.catalog().logId())
+          .ifPresent(position -> datesOf(feed).note(position, ends, saved, lastErasure));
+    }
+  }
+
+  private ErasureDates datesOf(Feed feed) {
+    return dates.computeIfAbsent(feed.name(), _ -> new ErasureDates());
   }
 
   private boolean isBehind(Feed feed) {
@@ -127,7 +144,8 @@ public final class BacklogScreen {
     Proposal screened = save;
     if (behind && site.erasures().state().last() > missed.after) {
       ErasureList erased = missed.keys(feed.sources());
-      screened = erased.size() == 0 ? save : withhold(save, erased, missed.namedBy(erased));
+      screened =
+          erased.size() == 0 ? save : withhold(save, erased, datesOf(feed), missed.namedBy(erased));
     }
     if (screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked) {
       save.parts().stream()
@@ -143,7 +161,9 @@ public final class BacklogScreen {
     if (old != null && old.after == proved && !old.isOvertaken()) {
       return old;
     } else if (old == null) {
-      byFeed.keySet().retainAll(feeds.get().stream().map(Feed::name).toList());
+      List<String> names = feeds.get().stream().map(Feed::name).toList();
+      byFeed.keySet().retainAll(names);
+      dates.keySet().retainAll(names);
     }
     var missed = new MissedErasures(site, restore, proved);
     byFeed.put(feed.name(), missed);
@@ -151,7 +171,7 @@ public final class BacklogScreen {
   }
 
   private static Proposal withhold(
-      Proposal.Save save, ErasureList erased, Predicate<Unusable> redacts) {
+      Proposal.Save save, ErasureList erased, ErasureDates dates, Predicate<Unusable> redacts) {
     KeyHash.Hasher hasher = erased.hasher();
     var parts = new ArrayList<Write>();
     var doubtful = new TreeSet<Long>();
@@ -159,10 +179,16 @@ public final class BacklogScreen {
       var changes = new ArrayList<>(write.changes());
       for (int i = 0; i < changes.size(); i++) {
         Change change = changes.get(i);
-        if (!bringsData(change) || erased.find(hasher.of(change.key())) == null) {
+        ErasureList.Entry erasure =
+            bringsData(change) ? erased.find(hasher.of(change.key())) : null;
+        if (erasure == null) {
           continue;
         } else if (save.claim() instanceof IdempotencyKey.Offsets claim) {
-          doubtful.add(write.offsets().isEmpty() ? claim.through() : write.offsets().get(i));
+          long offset = write.offsets().isEmpty() ? claim.through() : write.offsets().get(i);
+          if (dates.isNewer(claim.source(), offset, erasure.position())) {
+            continue;
+          }
+          doubtful.add(offset);
         } else if (save.erased() == Erased.SAVE) {
           return save;
         } else if (save.erased() == Erased.ASK) {

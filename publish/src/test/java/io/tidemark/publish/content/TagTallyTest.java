@@ -1,6 +1,5 @@
 package io.tidemark.publish.content;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.row.Deadlines;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -110,7 +110,9 @@ class TagTallyTest {
       sum = sum.plus(one.finish());
     }
 
-    assertThat(sum.harms(ROWS / 2, Set.of())).extracting(TagTally.Harm::tag).containsExactly("consent");
+    assertThat(sum.harms(ROWS / 2, Set.of()))
+        .extracting(TagTally.Harm::tag)
+        .containsExactly("consent");
     assertThat(FieldWriter.toBytes(sum::write).length).isLessThan(100_000);
   }
 

@@ -212,7 +212,7 @@ final class ServedTable {
             () -> state.control().adoptStep() > 0,
             () -> state.features().contains(Features.RELEASE_5));
     writes.addTo(http);
-    new FeedRoutes(consensus).addTo(http);
+    new FeedRoutes(consensus).addTo(http, backlogs::noteEnds);
     publishes.register(http, consensus);
     new CutRoutes(publisher.site()).register(http, seeds::awaited, proposer);
     new TicketRoutes(proposer, consensus::wallMillis).register(http);

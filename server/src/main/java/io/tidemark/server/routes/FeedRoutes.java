@@ -36,13 +36,19 @@ public record FeedRoutes(Consensus member) {
   /** With no moment, it only declares the feed. */
   private record Body(String feed, @Nullable Moment moment, Map<String, Long> ends) {}
 
-  public void addTo(HttpServer server) {
+  /** Hears where a feed's sources ended after a moment, though it has not saved so far. */
+  public interface Unproved {
+    void note(Feed feed, Moment moment, Map<String, Long> ends);
+  }
+
+  public void addTo(HttpServer server, Unproved unproved) {
     server.post(
         "/v1/feeds/token",
         Permission.WRITE,
         _ -> Response.json(Json.object("token", proofs().now().token())));
     var insistence = new Insistence();
-    server.post("/v1/feeds/proof", Permission.WRITE, request -> proof(request, insistence));
+    server.post(
+        "/v1/feeds/proof", Permission.WRITE, request -> proof(request, insistence, unproved));
     server.post("/v1/copies/level", Permission.ADMIN, this::level);
     server.get("/v1/feeds", Permission.OBSERVE, _ -> list());
     server.get("/v1/following", Permission.OBSERVE, _ -> following());
@@ -82,7 +88,8 @@ public record FeedRoutes(Consensus member) {
         Json.object("lag_ms", millis(proofs.copyLagNanos()), "standings", proofs.standings()));
   }
 
-  private Response proof(Request request, Insistence insistence) throws Exception {
+  private Response proof(Request request, Insistence insistence, Unproved unproved)
+      throws Exception {
     byte[] bytes = request.bytes(BODY_BYTES);
     Body body = JsonStreams.whole(bytes, 0, bytes.length, FeedRoutes::read);
     Copying.checkName(request.rights(), body.feed);
@@ -98,6 +105,9 @@ public record FeedRoutes(Consensus member) {
     List<String> added =
         body.ends.keySet().stream().filter(name -> !declared.contains(name)).toList();
     Moment proved = body.moment != null && proofs.saved(body.ends) ? body.moment : null;
+    if (body.moment != null && proved == null && known.isPresent()) {
+      unproved.note(known.get(), body.moment, body.ends);
+    }
     var newNames = new ArrayList<>(added);
     if (known.isEmpty()) {
       newNames.add(body.feed);

@@ -1,16 +1,16 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.origin.ledger.Outcome;
-import java.util.stream.Stream;
-import java.util.List;
 import io.tidemark.node.Metrics;
 import io.tidemark.node.Timings;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.Response;
+import io.tidemark.origin.ledger.Outcome;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** How long the writes that come to this origin take, and why some are not saved. */
 final class WriteMetrics {
@@ -32,7 +32,8 @@ final class WriteMetrics {
 
   void register(Metrics metrics) {
     // Prometheus sees no rise in a series' first sample.
-    Stream.concat(Stream.of(Outcome.Reason.values()).map(Outcome.Reason::code), OF_THE_DOOR.stream())
+    Stream.concat(
+            Stream.of(Outcome.Reason.values()).map(Outcome.Reason::code), OF_THE_DOOR.stream())
         .forEach(code -> refusals.putIfAbsent(code, 0L));
     metrics.histogram("write_seconds", "From a write's last byte until it is saved.", saved);
     metrics.counter(

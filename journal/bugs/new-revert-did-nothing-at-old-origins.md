@@ -1,11 +1,11 @@
 # This release's `revert` did nothing at an origin of 0.5.0
 
-**Found by** an independent test of upgrades.
+**Found by** an independent test of the upgrade, before the release.
 
-**How it showed.** It printed "20 rows differ", made no version, and exited with 0.
+**How it showed.** It printed that 20 rows differ, made no version, and exited with 0.
 
-**Cause.** The command publishes if the origin's report says that a version is needed. Origins of 0.5.0 do not say, which read as no.
+**Cause.** It published only if the origin's report asked for a version, and an origin of 0.5.0 has no such field.
 
-**Fix.** Where the origin does not say, any change in the period needs a version.
+**Fix.** It also publishes whenever a row differs.
 
-**Test.** `RevertTest.theReportOfAnOriginOfTheReleaseBeforeIsPublished`.
+**Test.** `new-revert-does-nothing-at-old-origins.py`, which needs that release.

@@ -24,7 +24,12 @@ public final class UploadBlock {
     /** The print of a row that the origin has, or of its line. */
     PRINT,
     /** The key of a row that is to go. */
-    DELETION
+    DELETION,
+    /**
+     * What a merge's line names, as an encoded row with empty values, and whether it deletes that
+     * row. It is no row of the build, and is sent only to an origin that asks for it.
+     */
+    NAMED
   }
 
   private static final byte[] LINE_START = "{\"key\":\"".getBytes(UTF_8);
@@ -87,6 +92,14 @@ public final class UploadBlock {
   public void addDeletion(int file, long line, byte[] key) {
     start(file, line, Partitions.of(key), Fingerprints.hashDeletion(key), Kind.DELETION).bytes(key);
     bytes += Integer.BYTES + key.length;
+  }
+
+  /** The same rows are the same build, so these count only in the {@link #excess}. */
+  public void addNamed(byte[] row, boolean deletes) {
+    int partition = Partitions.of(new Decoder(row).bytes());
+    start(0, 0, partition, Digest.ZERO, Kind.NAMED).bytes(row).bool(deletes);
+    excess = excess.plus(Fingerprints.hash(row, 0, row.length));
+    bytes += Integer.BYTES + row.length;
   }
 
   private boolean addPrint(int file, long line, int partition, Digest hash) {

@@ -59,7 +59,7 @@ abstract class LinesCommand extends Action {
   /** The log that the stamp files name. */
   private @Nullable String logId;
 
-  /** The chains and points that the stamp files give, by the names of their parameters. */
+  /** The cuts, chains and points that the stamp files give, by the names of their parameters. */
   private final Map<String, @Nullable String> ties = new TreeMap<>();
 
   /** The position to read up to: the stamp's, or the one typed with a flag. */
@@ -81,9 +81,7 @@ abstract class LinesCommand extends Action {
     logId = file.logId();
     ties.put(prefix + "chain", file.chain());
     ties.put(prefix + "point", file.point());
-    if (prefix.isEmpty()) {
-      ties.put("cut", file.cut());
-    }
+    ties.put(prefix + "cut", file.cut());
     return file.position();
   }
 

@@ -267,7 +267,7 @@ public final class PublishCommand extends Action {
         request = request(stamp, files, rows.count(), told);
       }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
-      var upload = new Upload(origins, timeout, advice, this::progress).by(writer);
+      var upload = new Upload(origins, timeout, advice, this::progress).by(writer).of(merging);
       JsonNode outcome = upload.publish(request, part, files, options);
       long version;
       Object forPrograms;

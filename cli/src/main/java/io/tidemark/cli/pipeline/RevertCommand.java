@@ -169,7 +169,8 @@ public final class RevertCommand extends Action {
     if (report.contested() > 0) {
       lines.addFirst(contested(report));
     }
-    if (report.needsVersion()) {
+    // An origin of release 0.5.0 only counts the rows.
+    if (report.needsVersion() || report.rows() > 0) {
       String id = "revert-" + UUID.randomUUID();
       var upload =
           new Upload(

@@ -9,11 +9,13 @@ import io.tidemark.core.source.CursorBook;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.formats.ChangeJson;
 import io.tidemark.formats.JsonStreams;
+import io.tidemark.origin.control.Published;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.LogLease;
 import io.tidemark.publish.log.Logged;
 import io.tidemark.publish.log.Seam;
 import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.log.VoidChanges;
 import io.tidemark.publish.work.Job;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
@@ -36,28 +38,36 @@ import tools.jackson.core.JsonGenerator;
  *     new, and one whose source had gone back; and the end of each batch with the bookmarks and
  *     named writers that it moves. A source's last change in a batch says where that leaves the
  *     source, if elsewhere
+ * @param reverts whose changes are left out
  */
-public record LogExport(long after, long through, boolean places, boolean writes) {
+public record LogExport(
+    long after, long through, boolean places, boolean writes, List<Published> reverts) {
   /** Writes the changes as JSON Lines. */
   public void writeTo(OutputStream out, long head, BuildSite site, Job job) {
     Seam.check(Stamp.at(through), 0, head, Map.of());
     try (var lease = LogLease.forExport(site, after, List.of(), job)) {
       Seam.check(Stamp.at(after), lease.after(), head, Map.of());
+      var voids = new VoidChanges(reverts, after, null, site, job);
       site.workers()
           .eachStretch(
-              job, site.log(), after, through, this::lines, lines -> Export.send(lines, out));
+              job,
+              site.log(),
+              after,
+              through,
+              batches -> lines(batches, voids),
+              lines -> Export.send(lines, out));
     }
   }
 
-  private ByteArrayOutputStream lines(List<Batch> batches) {
+  private ByteArrayOutputStream lines(List<Batch> batches, VoidChanges voids) {
     var lines = new ByteArrayOutputStream();
     try (JsonGenerator json = JsonStreams.generator(lines)) {
-      batches.forEach(batch -> write(json, batch));
+      batches.forEach(batch -> write(json, batch, voids));
     }
     return lines;
   }
 
-  private void write(JsonGenerator json, Batch batch) {
+  private void write(JsonGenerator json, Batch batch, VoidChanges voids) {
     var ends = new HashSet<Long>();
     var repeated = new HashSet<Long>();
     var rewound = new HashSet<Long>();
@@ -94,7 +104,7 @@ public record LogExport(long after, long through, boolean places, boolean writes
         after,
         through,
         logged -> {
-          if (logged.isSweep() && !places) {
+          if ((logged.isSweep() && !places) || voids.has(logged.position())) {
             return;
           }
           writeFields(json.writeStartObject(), logged);

@@ -13,6 +13,7 @@ import io.tidemark.publish.merge.LaterBuilds.Value;
 import io.tidemark.publish.roll.RollForward;
 import io.tidemark.publish.rows.EncodedRow;
 import io.tidemark.publish.rows.Keys;
+import io.tidemark.publish.rows.RowSource;
 import io.tidemark.publish.rows.Rows;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * has its deadline. Release 0.4.1 writes and reads only the names.
  *
  * <p>Since {@code release-5-1} an entry of the kind {@code EDIT} may follow, which is no edit. It
- * has the whole row as the new version does at the record's position. Safe on any thread.
+ * has the whole row as the new version does at the record's position. Alone, it marks the deletion
+ * of a row that was absent, which only a revert heeds. Safe on any thread.
  */
 public final class BuildEdits {
   private static final byte[] REMOVED = {'-'};
@@ -45,9 +47,11 @@ public final class BuildEdits {
       new Tags.Builder().put(REMOVED, new byte[0]).build().encoded();
 
   private final ChunkOutput output;
+  private final RowSource sent;
   private final LiveTable live;
   private final ErasedRows erased;
   private final boolean expiring;
+  private final boolean marksAbsent;
   private final boolean withRows;
 
   /** The remainders of partitions that have overtaken an earlier one. */
@@ -55,11 +59,13 @@ public final class BuildEdits {
 
   private final Deque<Integer> unjoined;
 
-  BuildEdits(RowSite site, LiveTable live, ErasedRows erased, boolean expiring) {
+  BuildEdits(RowSite site, RowSource sent, LiveTable live, ErasedRows erased, boolean expiring) {
+    this.sent = sent;
     this.erased = erased;
     this.expiring = expiring;
     this.live = live;
-    withRows = site.catalog().features().contains(Features.RELEASE_5_1) && mayNeedRows(site);
+    marksAbsent = site.catalog().features().contains(Features.RELEASE_5_1);
+    withRows = marksAbsent && mayNeedRows(site);
     output = new ChunkOutput(site, true);
     unjoined = new ArrayDeque<>(site.partitions());
   }
@@ -120,6 +126,7 @@ public final class BuildEdits {
     }
     EarlierRows.Dated read = live.earlier().atStamp(partition, blurred, log);
     LongPredicate expired = deadline -> live.jobTime().hadPassed(deadline, time);
+    Map<EncodedRow, RowSource.Named> lines = sent.named(partition);
     var keys = new Rows();
     Predicate<byte[]> ignored = erased.test();
     named.all().stream().filter(key -> !ignored.test(key.key())).forEach(keys::add);
@@ -135,15 +142,21 @@ public final class BuildEdits {
                   }
                   return expired.test(deadline);
                 };
-            if (read != null && blurred.contains(key)) {
+            RowSource.Named line = lines.get(key);
+            Tags.Builder changed = marks(line, built.get(key));
+            if (line != null && line.deletes()) {
+              RowChunk.addTombstone(entries, key.key());
+            } else if (line != null && !built.contains(key)) {
+              addRow(entries, key, changed.build());
+            } else if (read != null && blurred.contains(key)) {
               EncodedRow old = read.rows().at(key, read.time());
-              add(entries, key, old, built.get(key), read.time(), dropped);
+              add(entries, key, changed, old, built.get(key), read.time(), dropped);
             } else {
               // A deletion counts even if the log has since made the row anew.
               EncodedRow later = built.contains(key) ? next.get(key) : null;
-              add(entries, key, base.at(key, time), later, time, dropped);
+              add(entries, key, changed, base.at(key, time), later, time, dropped);
             }
-            if (withRows && entries.length() > start) {
+            if (entries.length() > start ? withRows : marksAbsent && !built.contains(key)) {
               addWholeRow(entries, key, next.get(key));
             }
           }
@@ -161,6 +174,28 @@ public final class BuildEdits {
       // Nothing shows any more which tags have expired since the job read the rows.
       keys.all().forEach(key -> doubts.accept(key, Ambiguity.REMOVAL));
     }
+  }
+
+  /** Whatever a merge's line names is an edit, even if the cut agrees. */
+  private static Tags.Builder marks(RowSource.@Nullable Named line, @Nullable EncodedRow built) {
+    var marks = new Tags.Builder();
+    if (line != null) {
+      Map<ByteBuffer, Value> given = LaterBuilds.tags(built);
+      for (TagCursor tag = line.tags().tags(); tag.next(); ) {
+        Value value = given.get(ByteBuffer.wrap(tag.name()));
+        if (value == null) {
+          marks.put(tag.name(), REMOVED);
+        } else {
+          marks.put(tag.name(), SET, value.deadline());
+        }
+      }
+    }
+    return marks;
+  }
+
+  private static void addRow(Encoder entries, EncodedRow key, Tags names) {
+    EncodedRow edit = EncodedRow.of(key.key(), names);
+    RowChunk.addRow(entries, edit.array(), edit.offset(), edit.length());
   }
 
   private static void addWholeRow(Encoder entries, EncodedRow key, @Nullable EncodedRow row) {
@@ -187,13 +222,13 @@ public final class BuildEdits {
   private void add(
       Encoder entries,
       EncodedRow key,
+      Tags.Builder changed,
       @Nullable EncodedRow old,
       @Nullable EncodedRow later,
       long time,
       LongPredicate expired) {
     TagCursor before = old == null ? Tags.EMPTY.cursor() : old.tags();
     TagCursor after = later == null ? Tags.EMPTY.cursor() : later.tags();
-    var changed = new Tags.Builder();
     for (boolean moreOld = before.next(), moreNew = after.next(); moreOld || moreNew; ) {
       int order = moreOld && moreNew ? before.compareName(after) : moreOld ? -1 : 1;
       if (order < 0 && !expired.test(before.deadline())) {
@@ -211,8 +246,7 @@ public final class BuildEdits {
         RowChunk.addTombstone(entries, key.key());
       }
     } else if (any || old == null) {
-      EncodedRow edit = EncodedRow.of(key.key(), names);
-      RowChunk.addRow(entries, edit.array(), edit.offset(), edit.length());
+      addRow(entries, key, names);
     }
   }
 

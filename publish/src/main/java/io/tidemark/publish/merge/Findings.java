@@ -65,7 +65,7 @@ public final class Findings implements Closeable {
       later = kept.isEmpty() ? null : new LaterBuilds(site, kept, reverts, stamp, position, job);
       edits =
           plan.isChangedOnly() && plan.store()
-              ? new BuildEdits(site, live, erased, expiring)
+              ? new BuildEdits(site, plan.rows(), live, erased, expiring)
               : null;
     } catch (IOException | RuntimeException e) {
       live.close();

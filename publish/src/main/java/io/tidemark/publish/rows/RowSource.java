@@ -2,6 +2,7 @@ package io.tidemark.publish.rows;
 
 import io.tidemark.publish.build.Plan;
 import io.tidemark.publish.work.Weight;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A table that is read a partition at a time, on any thread. */
@@ -11,6 +12,18 @@ public interface RowSource {
    * differs from its {@link Plan.Kin}, and may know no others.
    */
   Rows read(int partition, @Nullable Keys keys);
+
+  /**
+   * What a merge's line names, whether or not that differs from its cut.
+   *
+   * @param tags a row with those names
+   */
+  record Named(EncodedRow tags, boolean deletes) {}
+
+  /** By key. Nothing, unless it is a merge. */
+  default Map<EncodedRow, Named> named(int partition) {
+    return Map.of();
+  }
 
   /** About what reading all of it brings into memory. */
   Weight weight();

@@ -4,6 +4,7 @@ import io.tidemark.api.publish.Fingerprints;
 import io.tidemark.api.publish.PartitionedBlock;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Tags;
 import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.digest.Digest;
@@ -33,6 +34,7 @@ final class UploadRecords {
   private @Nullable HeldRow held;
   private @Nullable Digest hash;
   private long print;
+  private boolean deletes;
 
   void reset(byte[] segment, NameTable known) {
     names = known;
@@ -55,7 +57,9 @@ final class UploadRecords {
           case ROW -> hold(in.count());
           case PRINT -> null;
           case DELETION -> EncodedRow.ofKey(in.bytes()).held();
+          case NAMED -> named(in.bytes());
         };
+    deletes = kind == UploadBlock.Kind.NAMED && in.bool();
     return true;
   }
 
@@ -65,6 +69,18 @@ final class UploadRecords {
     Decoder.require(textBytes <= PartitionedBlock.SEGMENT_BYTES, "a segment is too large");
     Decoder.require(row.tagsLength() <= Limits.OVERFULL_ROW_BYTES, "a row is too large");
     return row;
+  }
+
+  private static HeldRow named(byte[] row) {
+    var parts = new Decoder(row);
+    parts.skip(parts.count());
+    Tags.check(row, parts.offset(), row.length - parts.offset());
+    return EncodedRow.of(row, 0, row.length).held();
+  }
+
+  /** Whether a merge's line deletes the row that it names. */
+  boolean deletes() {
+    return deletes;
   }
 
   UploadBlock.Kind kind() {

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -167,6 +168,19 @@ public final class UploadedRows implements RowSource, BuiltRows {
     return reading.finish();
   }
 
+  @Override
+  public Map<EncodedRow, Named> named(int partition) {
+    var named = new HashMap<EncodedRow, Named>();
+    forEach(
+        partition,
+        record -> {
+          if (record.kind() == UploadBlock.Kind.NAMED) {
+            named.put(record.row(), new Named(record.row(), record.deletes()));
+          }
+        });
+    return named;
+  }
+
   /** One pass over a partition. A row that equals the baseline's costs it only a bit. */
   private final class Reading {
     private final int partition;
@@ -176,6 +190,9 @@ public final class UploadedRows implements RowSource, BuiltRows {
 
     /** The keys of {@link #rows} and of deletions, where something needs them. */
     private final Keys named = new Keys();
+
+    /** A merge gives no row for a key that it names only if that is to be absent. */
+    private final List<EncodedRow> mentioned = new ArrayList<>();
 
     private final BitSet unchanged = new BitSet();
     private @Nullable Map<Long, KnownRows.Known> earlier;
@@ -190,7 +207,7 @@ public final class UploadedRows implements RowSource, BuiltRows {
     }
 
     void take(UploadRecords record, RowChecker checker) {
-      count++;
+      count += record.kind() == UploadBlock.Kind.NAMED ? 0 : 1;
       switch (record.kind()) {
         case ROW -> {
           EncodedRow row = record.row();
@@ -202,6 +219,12 @@ public final class UploadedRows implements RowSource, BuiltRows {
           Decoder.require(changedOnly, "a whole table deletes no row");
           sum = sum.plus(record.hash());
           name(record.row());
+        }
+        case NAMED -> {
+          Decoder.require(changedOnly, "a whole table is no merge");
+          Decoder.require(Partitions.of(record.row().hash()) == partition, "a row is out of place");
+          sum = sum.plus(record.hash());
+          mentioned.add(record.row());
         }
       }
     }
@@ -250,6 +273,7 @@ public final class UploadedRows implements RowSource, BuiltRows {
     }
 
     Rows finish() {
+      mentioned.forEach(named::add);
       if (baseline == null) {
         return rows;
       }
@@ -343,7 +367,7 @@ public final class UploadedRows implements RowSource, BuiltRows {
           KnownRows.Known sent = earlier.get(record.print());
           boolean has =
               record.kind() != UploadBlock.Kind.PRINT
-                  ? key.equals(record.row())
+                  ? record.kind() != UploadBlock.Kind.NAMED && key.equals(record.row())
                   : (printed != null && row >= 0)
                       ? key.equals(printed.key(row))
                       : sent != null && key.equals(sent.row());

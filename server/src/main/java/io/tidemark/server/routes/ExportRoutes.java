@@ -11,7 +11,9 @@ import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NotAllowedException;
+import io.tidemark.origin.control.Published;
 import io.tidemark.publish.Provenance;
+import io.tidemark.publish.RevertedInput;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.build.Chains;
 import io.tidemark.publish.export.Export;
@@ -23,6 +25,7 @@ import io.tidemark.publish.work.Job;
 import io.tidemark.publish.work.ScratchRoom;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -118,10 +121,22 @@ public final class ExportRoutes {
     read(request, through, head);
     checked(() -> Provenance.checkPoint(request.query("after_point"), site));
     checked(() -> Provenance.checkChain(after, request.query("after_chain"), head, site));
+    boolean writes = request.queryFlag("writes");
+    List<Published> reverts =
+        writes || request.queryFlag("copy") ? List.of() : revertsForJob(request, after, through);
     markRead(request, through, Hold.NO_VERSION);
-    var export =
-        new LogExport(after, through, request.queryFlag("positions"), request.queryFlag("writes"));
+    var export = new LogExport(after, through, request.queryFlag("positions"), writes, reverts);
     return stream(request, (out, job) -> export.writeTo(out, head, site, job));
+  }
+
+  /** Those whose changes a job is not given. */
+  private List<Published> revertsForJob(Request request, long after, long through) {
+    RevertedInput input = RevertedInput.of(site.versions());
+    List<Published> reverts = input.revertsAt(request.query("cut"), through);
+    if (request.query("after_point") != null || request.query("after_chain") != null) {
+      checked(() -> input.checkContinues(request.query("after_cut"), after, reverts));
+    }
+    return reverts;
   }
 
   /** A standby or a backup makes a copy, from which no job builds. */

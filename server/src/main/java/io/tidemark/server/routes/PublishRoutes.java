@@ -348,10 +348,13 @@ public final class PublishRoutes {
   /** The event that says where the rows go. */
   private Map<String, @Nullable Object> opening(String name, Crew crew, PublishRequest asked) {
     Intake here = crew.intake();
+    boolean takesNamed = site.catalog().features().contains(Features.RELEASE_5_1);
     return here != null
         ? Json.object(
             "upload",
             name,
+            "takes_named",
+            takesNamed,
             "prints_first",
             here.resumes() || preparation.isDone(asked.cut()),
             "names",
@@ -359,6 +362,8 @@ public final class PublishRoutes {
         : Json.object(
             "upload",
             name,
+            "takes_named",
+            takesNamed,
             "servers",
             crew.servers().stream()
                 .map(builder ->

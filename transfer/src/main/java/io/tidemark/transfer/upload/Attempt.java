@@ -80,6 +80,11 @@ public final class Attempt {
   private final AtomicReference<Digest> excess = new AtomicReference<>(Digest.ZERO);
   private final Fingerprints known = new Fingerprints();
   private final AtomicLong unparsed = new AtomicLong();
+
+  /** Null unless the rows are a merge's. */
+  @Nullable Merge merge;
+
+  private boolean takesNamed;
   private @Nullable URI server;
   private boolean turnedAway;
   private final Silences silences = new Silences(EVENT_PATIENCE, System::nanoTime);
@@ -157,6 +162,7 @@ public final class Attempt {
         throw new Failure(
             server + " is of a release that would take this part for the whole table: upgrade it");
       }
+      takesNamed = event.path("takes_named").asBoolean(false);
       int firstFile = event.path("first_file").asInt(0);
       try (var receivers = new Receivers(origins, reply.server(), event, part);
           var confirmation = new CommitConsent(origins, reply.server(), path)) {
@@ -295,6 +301,11 @@ public final class Attempt {
       Reply started, String path, UploadNames names, int firstFile, Receivers receivers) {
     try {
       read(names, firstFile, receivers::send);
+      if (merge != null && takesNamed) {
+        var block = new UploadBlock();
+        merge.sendNamed(block, receivers::send);
+        excess.accumulateAndGet(block.excess(), Digest::plus);
+      }
     } catch (UnavailableException | CancellationException e) {
       throw e;
     } catch (IOException | RuntimeException e) {

@@ -2,13 +2,17 @@ package io.tidemark.transfer.upload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Failures;
 import io.tidemark.core.HeapShare;
 import io.tidemark.core.Shards;
+import io.tidemark.core.TagCursor;
+import io.tidemark.core.Tags;
 import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.Lines;
 import io.tidemark.formats.RowJson;
 import io.tidemark.formats.table.RowSink;
@@ -31,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +59,10 @@ public final class Merge implements Closeable {
   private final Path folder;
   private final Path result;
   private final List<MergeBucket> buckets = new ArrayList<>();
+
+  /** The job's lines without their values. */
+  private final MergeBucket named;
+
   private final AtomicLongArray filter = new AtomicLongArray(FILTER_WORDS);
   private final AtomicLongArray rowsByFile;
   private final int cores = Runtime.getRuntime().availableProcessors();
@@ -72,6 +81,7 @@ public final class Merge implements Closeable {
     result = folder.resolve("merged.jsonl");
     folder.toFile().deleteOnExit();
     result.toFile().deleteOnExit();
+    named = new MergeBucket(folder.resolve("named"));
   }
 
   /**
@@ -95,12 +105,27 @@ public final class Merge implements Closeable {
   private final class Sink implements RowSink {
     @Override
     public void row(int file, long place, byte[] row, int length) {
-      note(file, new Decoder(row, 0, length).bytes()).add(Kind.ROW, file, place, row, 0, length);
+      var in = new Decoder(row, 0, length);
+      byte[] key = in.bytes();
+      note(file, key).add(Kind.ROW, file, place, row, 0, length);
+      var names = new Tags.Builder();
+      for (var tag = new TagCursor().reset(row, in.offset(), length - in.offset()); tag.next(); ) {
+        names.put(tag.name(), new byte[0]);
+      }
+      if (in.hasMore()) {
+        name(Kind.ROW, key, names.build());
+      }
     }
 
     @Override
     public void deletion(int file, long place, byte[] key) {
       note(file, key).add(Kind.DELETION, file, place, key, 0, key.length);
+      name(Kind.DELETION, key, Tags.EMPTY);
+    }
+
+    private void name(Kind kind, byte[] key, Tags names) {
+      Encoder row = new Encoder().bytes(key).raw(names.encoded());
+      named.add(kind, 0, 0, row.array(), 0, row.length());
     }
 
     private MergeBucket note(int file, byte[] key) {
@@ -134,6 +159,17 @@ public final class Merge implements Closeable {
       count = joins.stream().mapToLong(Failures::join).sum();
     }
     return new Rows(TableFile.of(result, null), count);
+  }
+
+  /** Adds what each line names to a block, which {@code sender} must empty. */
+  void sendNamed(UploadBlock block, Consumer<UploadBlock> sender) throws IOException {
+    named.forEach(entry -> {
+      block.addNamed(entry.bytes(), entry.kind() == Kind.DELETION);
+      if (block.isFull()) {
+        sender.accept(block);
+      }
+    });
+    sender.accept(block);
   }
 
   private void readCut(Origins origins, StampFile stamp) {
@@ -185,6 +221,7 @@ public final class Merge implements Closeable {
     for (MergeBucket bucket : buckets) {
       bucket.close();
     }
+    named.close();
     Files.deleteIfExists(result);
     Files.deleteIfExists(folder);
   }

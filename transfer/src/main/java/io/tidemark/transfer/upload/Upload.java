@@ -44,6 +44,7 @@ public final class Upload {
   private final long startNanos = System.nanoTime();
   private long reportedNanos = startNanos;
   private @Nullable String writer;
+  private @Nullable Merge merge;
 
   /** {@code advice} says what to do if it ends with its outcome unknown. */
   public Upload(Origins origins, Duration timeout, String advice, Consumer<String> progress) {
@@ -56,6 +57,12 @@ public final class Upload {
   /** Names the publisher, unless its certificate does. */
   public Upload by(@Nullable String name) {
     writer = name;
+    return this;
+  }
+
+  /** Also tells the origin what this merge's lines name. */
+  public Upload of(@Nullable Merge lines) {
+    merge = lines;
     return this;
   }
 
@@ -87,6 +94,7 @@ public final class Upload {
               writer,
               new TableReader(files, options),
               rows -> NumberedParts.check(parts, rows));
+      attempt.merge = merge;
       try {
         // Should two rows share a print, or a snapshot be unreadable, the last try does without.
         JsonNode last = attempt.run(left(), before, number < ATTEMPTS, this::report);

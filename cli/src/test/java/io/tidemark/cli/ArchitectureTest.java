@@ -6,10 +6,14 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.core.domain.JavaCall;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.properties.HasOwner;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tidemark.origin.directory.TableDefinition;
+import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
 import io.tidemark.origin.placed.PlacedRows;
@@ -83,6 +87,20 @@ class ArchitectureTest {
         .doNotBelongToAnyOf(TableDefinition.class, NamedTables.class, TableRoutes.class)
         .should()
         .callMethod(TableDefinition.class, "placed")
+        .check(PRODUCT);
+  }
+
+  /** All others change one by its own methods, which keep its writer's name. */
+  @Test
+  void onlyParsersMakeAWriteToSave() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(
+            ".*\\.(WriteBody|CopyBody|SetAsideRoutes|(Positional)?Proposal(\\$Save)?)")
+        .should()
+        .callConstructorWhere(
+            JavaCall.Predicates.target(
+                HasOwner.Predicates.With.owner(JavaClass.Predicates.type(Proposal.Save.class))))
         .check(PRODUCT);
   }
 

@@ -12,6 +12,8 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.Change;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,30 @@ class RestrictionsTest extends TableStory {
 
     run("writers", "unblock", "etl");
     assertThat(numbered(2, "delete")).isEqualTo("saved 3");
+  }
+
+  @Test
+  void aBlockOfAnyUploaderStopsABuildUntilItsCommit() throws IOException {
+    try (var way = new Gate()) {
+      way.open();
+      String url = way.before(origin.url());
+      way.interpose("/commit", () -> run("writers", "block", "west"));
+      var parts = new ArrayList<CompletableFuture<Outcome>>();
+      for (String name : List.of("east", "west")) {
+        Path rows =
+            Files.writeString(
+                dir.resolve(name + ".jsonl"), "{\"key\": \"%s\", \"tags\": {}}\n".formatted(name));
+        String[] words =
+            "publish %s --part %d/2 --id night --at 0 --expect-rows 2 --writer %s"
+                .formatted(rows, parts.size() + 1, name)
+                .split(" ", -1);
+        parts.add(
+            CompletableFuture.supplyAsync(
+                () -> Outcome.at(url, words), Thread::startVirtualThread));
+      }
+      parts.forEach(part -> assertRefused(part.join(), "west is blocked"));
+    }
+    assertThat(run("versions", "--json").json().path("versions")).isEmpty();
   }
 
   @Test

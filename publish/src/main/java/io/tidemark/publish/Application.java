@@ -39,13 +39,15 @@ final class Application {
   private final Set<String> unheard;
   private final boolean inThisLog;
   private final long read;
-  private final String publisher;
+
+  /** The uploaders' names. The first is its publisher's. */
+  private final List<String> senders;
 
   /** {@code standing} has the offsets against which the stamp was checked. */
   Application(
-      BuildSite site, PublishRequest request, Map<String, Long> standing, String publisher) {
+      BuildSite site, PublishRequest request, Map<String, Long> standing, List<String> senders) {
     this.site = site;
-    this.publisher = publisher;
+    this.senders = senders.stream().distinct().toList();
     this.request = request;
     if (request.followed() == null && Copy.VERSION_ID.matcher(request.id()).matches()) {
       throw new NotAllowedException(
@@ -161,7 +163,11 @@ final class Application {
    */
   void trial(long position, @Nullable String files, Job job) {
     var basis = new Basis(request.at(), request.offsets(), 0, "");
-    job.await(site.versions().trial(terms(basis), premises(position, false)));
+    Premises premises = premises(position, false);
+    // Before the feature release-5-1, an entry is judged by one name alone.
+    for (String name : premises.senders() == null ? senders : senders.subList(0, 1)) {
+      job.await(site.versions().trial(terms(basis).by(name), premises));
+    }
     site.versions()
         .history()
         .withId(request.id())
@@ -185,7 +191,7 @@ final class Application {
         request.oneWave(),
         basis,
         Objects.requireNonNullElse(request.ageMs(), 0L),
-        publisher,
+        senders.getFirst(),
         request.reverted());
   }
 
@@ -211,7 +217,11 @@ final class Application {
     if (!site.catalog().features().contains(Features.RELEASE_5_1)) {
       return null;
     }
-    return request.reverts() ? List.of() : List.of(publisher);
+    return request.reverts() ? List.of() : senders;
+  }
+
+  boolean hasOtherSenders() {
+    return senders.size() > 1;
   }
 
   private long inKafkaMillis() {

@@ -54,9 +54,7 @@ public final class Publication implements AutoCloseable {
 
   private final BuildSite site;
   private final PublishRequest request;
-
-  /** One for each name among the uploaders. The first commits. */
-  private final List<Application> applications;
+  private final Application application;
 
   private final Job job;
   private final LogLease lease;
@@ -89,13 +87,9 @@ public final class Publication implements AutoCloseable {
       known = new Seam.Known(head, site.lastChanges().get());
       Map<String, Long> standing = site.sources().offsets();
       Seam.check(Stamp.of(request), lease.after(), head, standing);
-      applications =
-          senders.stream()
-              .distinct()
-              .map(sender -> new Application(site, request, standing, sender))
-              .toList();
-      applications.forEach(each -> each.trial(head, null, job));
-      applications.getFirst().checkBase(site.versions().history());
+      application = new Application(site, request, standing, senders);
+      application.trial(head, null, job);
+      application.checkBase(site.versions().history());
       RevertedInput.of(site.versions()).check(request);
       crew = new Crew(site, start, job);
     } catch (IOException | RuntimeException e) {
@@ -266,7 +260,6 @@ public final class Publication implements AutoCloseable {
     job.await(site.versions().sync());
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
-    Application application = applications.getFirst();
     application.checkBase(history);
     new RevertedInput(history, site.versions().holds(), site.versions().tenures()).check(request);
     var lineage = lineage(seam, history);
@@ -335,9 +328,9 @@ public final class Publication implements AutoCloseable {
             draft.measures(), rows.count(), request.changedOnly(), lease.after(), site, job);
       }
 
-      applications.stream()
-          .skip(request.dryRun() ? 0 : 1)
-          .forEach(each -> each.trial(draft.measures().position(), basis.files(), job));
+      if (request.dryRun() || application.hasOtherSenders()) {
+        application.trial(draft.measures().position(), basis.files(), job);
+      }
       String notice = DirectWrites.notice(request, lease.after(), site);
       Long version = request.dryRun() ? null : application.commit(draft, lineage.recorded(basis));
       return draft.measures().result(version, base, verdict, rows.uploadedBytes(), notice);

@@ -126,7 +126,9 @@ final class ChainDownload {
       long held = shards.get((int) chunk.from(), (int) chunk.to()).cardinality();
       long all = of.held().shards().get((int) chunk.from(), (int) chunk.to()).cardinality();
       int bytes = (int) (chunk.rawBytes() * held / Math.max(1, all));
-      chunks.add(new Manifest.Chunk(chunk.id(), chunk.bytes(), bytes, chunk.from(), chunk.to()));
+      chunks.add(
+          new Manifest.Chunk(
+              chunk.id(), chunk.bytes(), bytes, chunk.from(), chunk.to(), null, chunk.small()));
     }
     long rows = of.rows() * groups.size() / of.held().size();
     long rowBytes = of.rowBytes() * groups.size() / of.held().size();

@@ -3,9 +3,11 @@ package io.tidemark.core.row;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.codec.Compression;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.codec.ThriftyCompression;
+import io.tidemark.core.version.SmallRows;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,35 @@ public final class ChunkPacker {
   public static int compactBytes(RowChunk chunk) {
     Compact compact = compact(chunk);
     return compact == null ? chunk.length() : compact.tableBytes;
+  }
+
+  /** Null unless the packed chunk has rows alone, and any. */
+  static @Nullable SmallRows smallRows(byte[] packed) {
+    int small = 0;
+    int all = 0;
+    try {
+      RowChunk chunk = RowChunk.unpack(packed);
+      Compact compact = compact(chunk);
+      Decoder entries =
+          compact == null
+              ? null
+              : new Decoder(compact.entries.array(), 0, compact.entries.length());
+      for (var at = chunk.cursor(); at.next(); all++) {
+        if (at.kind() != RowChunk.Kind.ROW) {
+          return null;
+        }
+        int tagsBytes = at.tagsLength() + 1;
+        if (entries != null) {
+          entries.constant(RowChunk.KINDS);
+          tagsBytes = entries.count();
+          entries.skip(tagsBytes);
+        }
+        small += 1 + at.keyLength() + tagsBytes <= SmallRows.MAX_BYTES ? 1 : 0;
+      }
+    } catch (MalformedException e) {
+      return null; // Its reader refuses it.
+    }
+    return all == 0 ? null : new SmallRows(small, all);
   }
 
   /** Null if the entries get no smaller, or are for their reader to refuse. */

@@ -22,6 +22,8 @@ public interface UnpackedChunk {
         packed.length,
         PackedChunk.compactBytes(packed),
         firstShard(),
-        endShard());
+        endShard(),
+        null,
+        firstShard() == 0 ? ChunkPacker.smallRows(packed) : null);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.core.version;
 
 import io.tidemark.core.Shards;
+import org.jspecify.annotations.Nullable;
 
 /** Forecasts the memory that a table takes in a node. */
 public final class Footprint {
@@ -16,11 +17,7 @@ public final class Footprint {
   private static final long MIN_DICTIONARY_BYTES = 1 << 20;
   private static final long MAX_DICTIONARY_BYTES = 32 << 20;
 
-  /**
-   * Rows of up to this size on average are taken to lie in buckets, where this is their overhead.
-   */
-  private static final int SMALL_ROW_BYTES = 96;
-
+  /** What a row takes beside its bytes in a bucket. */
   private static final int SMALL_ROW_OVERHEAD_BYTES = 2;
 
   /** A shard with fewer small rows keeps them like any others. */
@@ -32,38 +29,56 @@ public final class Footprint {
   private Footprint() {}
 
   /** What rows take beside their bytes, given what one takes that is in no bucket. */
-  private static long overheadBytes(long rows, long compactBytes, int unbucketedBytes) {
-    if (compactBytes > rows * SMALL_ROW_BYTES) {
-      return rows * unbucketedBytes;
-    }
-    // The number of others in a row's shard has a Poisson distribution.
-    double mean = (double) rows / Shards.COUNT;
+  private static long overheadBytes(
+      long rows, long compactBytes, @Nullable SmallRows small, int unbucketedBytes) {
+    double share =
+        small != null ? small.share() : compactBytes > rows * SmallRows.MAX_BYTES ? 0 : 1;
+    double bucketed = shareOfShardsWithBuckets((double) rows / Shards.COUNT, share);
+    double bucketedBytes =
+        rows * (share * SMALL_ROW_OVERHEAD_BYTES + (1 - share) * unbucketedBytes)
+            + (long) Shards.COUNT * BUCKETS_OVERHEAD_BYTES;
+    return Math.round((1 - bucketed) * rows * unbucketedBytes + bucketed * bucketedBytes);
+  }
+
+  /** A shard has them if enough of its rows are small, and most. */
+  private static double shareOfShardsWithBuckets(double rowsEach, double smallShare) {
+    // The number of other small rows in a row's shard has a Poisson distribution.
+    double mean = rowsEach * smallShare;
     double chance = Math.exp(-mean);
-    double unbucketed = 0;
+    double tooFew = 0;
     for (int others = 0; others < MIN_BUCKETED_ROWS - 1; others++) {
-      unbucketed += chance;
+      tooFew += chance;
       chance *= mean / (others + 1);
     }
-    long bucketedBytes =
-        rows * SMALL_ROW_OVERHEAD_BYTES + (long) Shards.COUNT * BUCKETS_OVERHEAD_BYTES;
-    return Math.round(unbucketed * rows * unbucketedBytes + (1 - unbucketed) * bucketedBytes);
+    if (smallShare == 0 || smallShare == 1 || rowsEach == 0) {
+      return 1 - tooFew;
+    }
+    // A logistic curve stands for the normal distribution of the shards' shares.
+    double deviation = Math.sqrt(smallShare * (1 - smallShare) / rowsEach);
+    return Math.min(1 - tooFew, 1 / (1 + Math.exp(1.7 * (0.5 - smallShare) / deviation)));
+  }
+
+  /** The memory of one version whose rows are all of about one size. */
+  public static long memoryBytes(long rows, long compactBytes) {
+    return memoryBytes(rows, compactBytes, null);
   }
 
   /**
    * The memory of one version. Cells are rounded up, and a few stand free.
    *
    * @param compactBytes the sum of {@link Manifest.Chunk#rawBytes} over its snapshot
+   * @param small null to go by the rows' mean size
    */
-  public static long memoryBytes(long rows, long compactBytes) {
-    return memoryBytes(rows, compactBytes, 0, 0);
+  public static long memoryBytes(long rows, long compactBytes, @Nullable SmallRows small) {
+    return memoryBytes(rows, compactBytes, small, 0, 0);
   }
 
   /** The same, with the rows of a delta staged beside it. */
-  public static long memoryBytes(long rows, long compactBytes, long stagedRows, long stagedBytes) {
-
+  public static long memoryBytes(
+      long rows, long compactBytes, @Nullable SmallRows small, long stagedRows, long stagedBytes) {
     long bytes =
         compactBytes
-            + overheadBytes(rows, compactBytes, ROW_OVERHEAD_BYTES)
+            + overheadBytes(rows, compactBytes, small, ROW_OVERHEAD_BYTES)
             + stagedBytes
             + stagedRows * ROW_OVERHEAD_BYTES;
     return bytes + bytes / 10 + Math.min(bytes / 6, FIXED_BYTES);
@@ -71,13 +86,14 @@ public final class Footprint {
 
   /** The memory of the version that a snapshot holds. */
   public static long memoryBytes(Manifest snapshot) {
-    return memoryBytes(rows(snapshot), compactBytes(snapshot));
+    return memoryBytes(rows(snapshot), compactBytes(snapshot), SmallRows.in(snapshot));
   }
 
   /** The same if no byte were wasted. */
   public static long leastMemoryBytes(Manifest snapshot) {
     long bytes = compactBytes(snapshot);
-    return bytes + overheadBytes(rows(snapshot), bytes, MIN_ROW_OVERHEAD_BYTES);
+    return bytes
+        + overheadBytes(rows(snapshot), bytes, SmallRows.in(snapshot), MIN_ROW_OVERHEAD_BYTES);
   }
 
   private static long rows(Manifest snapshot) {

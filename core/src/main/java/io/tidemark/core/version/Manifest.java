@@ -126,17 +126,25 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
    *
    * @param rawBytes its size before compression; for rows, about their size in a table
    * @param digest that of its rows, if it is of a snapshot and its writer stated it
+   * @param small a count that stands for the whole table. Only a first chunk has one, and none from
+   *     before release 0.5.1
    */
   public record Chunk(
-      ChunkId id, int bytes, int rawBytes, long from, long to, @Nullable Digest digest) {
+      ChunkId id,
+      int bytes,
+      int rawBytes,
+      long from,
+      long to,
+      @Nullable Digest digest,
+      @Nullable SmallRows small) {
     public Chunk(ChunkId id, int bytes, int rawBytes, long from, long to) {
-      this(id, bytes, rawBytes, from, to, null);
+      this(id, bytes, rawBytes, from, to, null, null);
     }
 
     /** The same with its digest, given that of every shard of the snapshot. */
     public Chunk digestedFrom(List<Digest> shards) {
       Digest sum = shards.subList((int) from, (int) to).stream().reduce(Digest.ZERO, Digest::plus);
-      return new Chunk(id, bytes, rawBytes, from, to, sum);
+      return new Chunk(id, bytes, rawBytes, from, to, sum, small);
     }
 
     void write(FieldWriter out) {
@@ -144,6 +152,7 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
       if (digest != null) {
         out.value(6, digest, Digest::encode);
       }
+      out.message(7, small, SmallRows::write);
     }
 
     static Chunk read(FieldReader in) {
@@ -153,7 +162,8 @@ public record Manifest(@Nullable Table table, List<Chunk> chunks, @Nullable Curs
           in.upTo(3, Limits.CHUNK_BYTES),
           in.uint(4),
           in.uint(5),
-          in.has(6) ? in.value(6, Digest::decode) : null);
+          in.has(6) ? in.value(6, Digest::decode) : null,
+          in.optionalMessage(7, SmallRows::read));
     }
 
     /** As releases up to 0.3.0 stored it. */

@@ -5,6 +5,7 @@ import io.tidemark.core.digest.Digest;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.core.version.Footprint;
 import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.SmallRows;
 import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Published;
@@ -128,7 +129,8 @@ final class ChainDraft implements Draft {
         chain.bytes() + link.bytes(),
         link.bytes(),
         Math.round(compact * link.totals().bytes()),
-        Math.round(compact * link.baseTotals().bytes()));
+        Math.round(compact * link.baseTotals().bytes()),
+        SmallRows.in(snapshot));
   }
 
   @Override

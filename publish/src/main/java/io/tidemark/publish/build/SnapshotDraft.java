@@ -4,6 +4,7 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.core.version.Footprint;
 import io.tidemark.core.version.Manifest;
+import io.tidemark.core.version.SmallRows;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
@@ -98,7 +99,15 @@ final class SnapshotDraft implements Draft {
     if (tables.size() == 1) {
       Difference all = pieces.output(0).difference();
       return new Measures(
-          position, totals(), BuildTotals.ZERO, all, snapshot.bytes(), 0, compact, 0);
+          position,
+          totals(),
+          BuildTotals.ZERO,
+          all,
+          snapshot.bytes(),
+          0,
+          compact,
+          0,
+          SmallRows.in(snapshot));
     }
     Written delta = pieces.output(1);
     return new Measures(
@@ -110,7 +119,8 @@ final class SnapshotDraft implements Draft {
         pays(1) ? delta.bytes() : 0,
         compact,
         // By a sample, as the base's rows may be of quite another kind.
-        Math.round(delta.totals().bytes() * delta.compactShare()));
+        Math.round(delta.totals().bytes() * delta.compactShare()),
+        SmallRows.in(snapshot));
   }
 
   @Override

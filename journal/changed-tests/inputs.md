@@ -9,3 +9,4 @@
 | `ExpiringAuditTest.noRightBuildIsRefused` | 12 seeds with the log's deadlines | 12 such seeds, and 12 with the job's own |
 | The rig's hourly job | Gave no `expired_by` | Gives 0, as the manual's does |
 | `SeamModelTest` | An hourly job that gave no time was never asked for one | If it is asked, it gives its true time. The model and seeds are the same |
+| `ListColumnsTest.aMistakeIsNamed` | One file's reader refused a `--prefix` for a plain column | `TableColumnsTest.aPrefixMustFitSomeList` wants the same message, of the whole build |

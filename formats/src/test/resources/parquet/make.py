@@ -40,6 +40,16 @@ write(
         "struct": [{"b": 2, "a": 1}, {"b": None, "a": None}, None],
     },
 )
+for name, ids in {
+    "integers": [[17]],
+    "doubles": [[17.0]],
+    "decimals": [[decimal.Decimal("0.25")]],
+    "text": ["[17]"],
+    "empty": pa.array([[]], pa.list_(pa.float64())),
+    "null": [None],
+}.items():
+    write(f"ids-{name}", {"key": [name], "ids": ids})
+write("two-pairs", {"key": ["u"], "seg": [[{"id": 17, "score": 5}]], "cap": [[{"value": 2, "name": "day"}]]})
 write("float-keys", {"key": [1.5e18], "a": ["1"]})
 write("null-key", {"key": ["u1", None], "a": ["1", "2"]})
 for codec in ("snappy", "gzip", "zstd", "lz4", "brotli"):

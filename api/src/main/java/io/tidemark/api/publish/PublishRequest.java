@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param readAt a Unix second at which Kafka still had all that the job read, if it says
  * @param timestampTags the tags that come from Parquet timestamps, or {@link #ANY_TAG}
  * @param liveCounters whether a counter that can be read in two ways is to keep its live value
+ * @param reading for one of several parts, how it reads its files: a value for each option and
+ *     column. No other part may have another value for one of those
  * @param reverted null unless it is a revert, which only an operator may publish
  */
 public record PublishRequest(
@@ -56,6 +59,7 @@ public record PublishRequest(
     @Nullable Long readAt,
     @Nullable Set<String> timestampTags,
     @Nullable Boolean liveCounters,
+    @Nullable Map<String, String> reading,
     @Nullable Reverted reverted) {
 
   /** The offset of a source of which a table holds nothing. */
@@ -97,6 +101,7 @@ public record PublishRequest(
     if (point != null) {
       Point.parse(point);
     }
+    reading = reading == null ? null : Map.copyOf(reading);
     files = List.copyOf(files);
     force = Set.copyOf(force);
   }
@@ -121,6 +126,10 @@ public record PublishRequest(
     return copy().force(more).build();
   }
 
+  public PublishRequest readAs(Map<String, String> how) {
+    return copy().reading(how).build();
+  }
+
   public PublishRequest reverting(Reverted changes) {
     return copy().reverted(changes).build();
   }
@@ -130,8 +139,19 @@ public record PublishRequest(
     return withoutFiles().equals(other.withoutFiles());
   }
 
+  /** In words, something that another part reads otherwise. */
+  public Optional<String> readsOtherwiseThan(PublishRequest other) {
+    Map<String, String> theirs = Objects.requireNonNullElse(other.reading, Map.of());
+    return Objects.requireNonNullElse(reading, Map.<String, String>of()).entrySet().stream()
+        .filter(own -> !own.getValue().equals(theirs.getOrDefault(own.getKey(), own.getValue())))
+        .findAny()
+        .map(own ->
+            "%s for %s, where this one has %s"
+                .formatted(theirs.get(own.getKey()), own.getKey(), own.getValue()));
+  }
+
   private PublishRequest withoutFiles() {
-    return copy().files(List.of()).readAt(null).timestampTags(null).build();
+    return copy().files(List.of()).readAt(null).timestampTags(null).reading(null).build();
   }
 
   /** That of a whole build, from those of its parts in their order. */

@@ -28,6 +28,7 @@ public final class PublishRequestBuilder {
   private @Nullable Long readAt;
   private @Nullable Set<String> timestampTags;
   private @Nullable Boolean liveCounters;
+  private @Nullable Map<String, String> reading;
   private @Nullable Reverted reverted;
 
   PublishRequestBuilder(long at, List<String> files) {
@@ -56,6 +57,7 @@ public final class PublishRequestBuilder {
     readAt = from.readAt();
     timestampTags = from.timestampTags();
     liveCounters = from.liveCounters();
+    reading = from.reading();
     reverted = from.reverted();
   }
 
@@ -159,6 +161,11 @@ public final class PublishRequestBuilder {
     return this;
   }
 
+  PublishRequestBuilder reading(@Nullable Map<String, String> reading) {
+    this.reading = reading;
+    return this;
+  }
+
   PublishRequestBuilder reverted(@Nullable Reverted reverted) {
     this.reverted = reverted;
     return this;
@@ -187,6 +194,7 @@ public final class PublishRequestBuilder {
         readAt,
         timestampTags,
         liveCounters,
+        reading,
         reverted);
   }
 }

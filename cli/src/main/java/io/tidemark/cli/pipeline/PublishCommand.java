@@ -9,12 +9,14 @@ import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.fleet.RolloutWait;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Features;
 import io.tidemark.formats.Json;
+import io.tidemark.formats.table.TableColumns;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
-import io.tidemark.formats.table.TimestampColumns;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
+import io.tidemark.transfer.backup.StateExport;
 import io.tidemark.transfer.upload.LostParts;
 import io.tidemark.transfer.upload.Merge;
 import io.tidemark.transfer.upload.StampFile;
@@ -149,6 +151,13 @@ public final class PublishCommand extends Action {
   @Nullable String partText;
 
   @Option(
+      names = "--attempt",
+      paramLabel = "TEXT",
+      description =
+          "With --part, names one run of the job, so that its parts join none that are left from another.")
+  String attempt = "";
+
+  @Option(
       names = "--writer",
       paramLabel = "NAME",
       description =
@@ -244,7 +253,8 @@ public final class PublishCommand extends Action {
               valuesAreDeadlines,
               prefixes,
               merge);
-      Set<String> timestamps = TimestampColumns.of(files, options, PublishRequest.ANY_TAG);
+      var columns = TableColumns.of(files, options, part.isWhole(), PublishRequest.ANY_TAG);
+      Set<String> timestamps = columns.timestampTags();
       // Origins of 0.4.1 refuse a request with either.
       boolean tells =
           (stamp.readAt() != null || !timestamps.isEmpty())
@@ -257,6 +267,11 @@ public final class PublishCommand extends Action {
                 + Guess.PARTS.flag());
       } else if (request.checksParts()) {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
+      }
+      if (!part.isWhole() && StateExport.features(origins).contains(Features.RELEASE_5_1)) {
+        var reading = new HashMap<>(columns.reading());
+        reading.put("--attempt", attempt.isEmpty() ? "none" : attempt);
+        request = request.readAs(reading);
       }
       if (merging != null) {
         merging.readJob(options, request.expectRows(), request.checksParts());

@@ -15,7 +15,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -59,6 +61,15 @@ final class CsvPart implements Part {
       }
     }
     return null;
+  }
+
+  /** Reads the header, and so comes in place of {@link #next}. */
+  Map<String, TableColumns.Meaning> meanings() throws IOException {
+    var meanings = new HashMap<String, TableColumns.Meaning>();
+    if (next() != null && header != null) {
+      header.nameSet().forEach(name -> meanings.put(name, TableColumns.Meaning.PLAIN));
+    }
+    return meanings;
   }
 
   private Header header(long line, List<String> names) {

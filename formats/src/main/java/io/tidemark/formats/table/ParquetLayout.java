@@ -1,12 +1,17 @@
 package io.tidemark.formats.table;
 
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.Statistics;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.formats.FormatException;
 import io.tidemark.formats.Json;
+import io.tidemark.formats.table.TableColumns.Meaning;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
@@ -26,6 +31,7 @@ final class ParquetLayout {
   private final ParquetTags tags;
   private final List<ParquetList> lists;
   private final List<SchemaNode> deadlines;
+  private final Map<String, Meaning> meanings = new HashMap<>();
 
   private final SparkCalendar calendar;
   private final boolean valuesAreDeadlines;
@@ -59,12 +65,12 @@ final class ParquetLayout {
     lists =
         own.stream()
             .filter(ParquetList::isList)
-            .map(list -> ParquetList.of(list, options))
+            .map(list -> ParquetList.of(list, options, leaf -> hasValues(leaf, footer)))
             .toList();
-    for (String name : options.prefixes().keySet()) {
-      if (lists.stream().noneMatch(list -> list.column().equals(name))) {
-        throw new FormatException(
-            "no list or map is named %s: check --prefix".formatted(TableOptions.quote(name)));
+    lists.forEach(list -> meanings.put(list.column(), list.meaning()));
+    for (SchemaNode column : own) {
+      if (!ParquetList.isList(column) && column instanceof SchemaNode.PrimitiveNode leaf) {
+        meanings.put(leaf.name(), hasValues(leaf, footer) ? Meaning.PLAIN : Meaning.NONE);
       }
     }
     if (lists.stream().anyMatch(list -> list.column().equals(options.expiresColumn()))) {
@@ -74,6 +80,23 @@ final class ParquetLayout {
     if (String.valueOf(footer.createdBy()).startsWith("Polars")) {
       allLeaves().forEach(ParquetLayout::refuseWideIntegers);
     }
+  }
+
+  /** True also where the footer does not count the nulls, among which are empty lists. */
+  private static boolean hasValues(SchemaNode.PrimitiveNode leaf, FileMetaData footer) {
+    return !(leaf.logicalType() instanceof LogicalType.NullType)
+        && footer.rowGroups().stream()
+            .map(group -> group.columns().get(leaf.columnIndex()).metaData())
+            .anyMatch(chunk ->
+                chunk.numValues()
+                    > Optional.ofNullable(chunk.statistics())
+                        .map(Statistics::nullCount)
+                        .orElse(0L));
+  }
+
+  /** Of the columns that stand beside each other as tags. */
+  Map<String, Meaning> meanings() {
+    return meanings;
   }
 
   private List<SchemaNode> deadlines(List<SchemaNode> columns, TableOptions options) {
@@ -154,7 +177,7 @@ final class ParquetLayout {
         .toList();
   }
 
-  /** See {@link TimestampColumns#of}. */
+  /** See {@link TableColumns#of}. */
   List<String> timestampTags(String anyTag) {
     return Stream.concat(
             leaves().stream()

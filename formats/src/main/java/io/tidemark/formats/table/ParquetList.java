@@ -2,13 +2,16 @@ package io.tidemark.formats.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.SchemaNode;
 import io.tidemark.core.Limits;
 import io.tidemark.core.codec.Encoder;
 import io.tidemark.formats.FormatException;
+import io.tidemark.formats.table.TableColumns.Meaning;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A list or map that stands beside plain columns. Floats become one packed tag. Other items become
@@ -19,14 +22,19 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record ParquetList(
-    String column, byte[] label, List<SchemaNode.PrimitiveNode> leaves, boolean packed) {
+    String column,
+    byte[] label,
+    List<SchemaNode.PrimitiveNode> leaves,
+    boolean packed,
+    Meaning meaning) {
 
   static boolean isList(SchemaNode column) {
     return column.repetitionType() == RepetitionType.REPEATED
         || (column instanceof SchemaNode.GroupNode group && !group.isStruct());
   }
 
-  static ParquetList of(SchemaNode column, TableOptions options) {
+  static ParquetList of(
+      SchemaNode column, TableOptions options, Predicate<SchemaNode.PrimitiveNode> hasValues) {
     String name = column.name();
     List<SchemaNode.PrimitiveNode> leaves =
         ParquetTags.nested(column, new TableOptions("", name, options.nameField()))
@@ -36,13 +44,25 @@ record ParquetList(
             .toList();
     boolean packed =
         leaves.size() == 1 && ParquetValues.ofEach(leaves.getFirst()) == ParquetValues.FLOATING;
-    if (packed && options.prefixes().containsKey(name)) {
+    Meaning meaning =
+        !hasValues.test(leaves.getFirst())
+            ? Meaning.NONE
+            : packed ? Meaning.FLOATS : leaves.size() == 1 ? Meaning.IDS : Meaning.PAIRS;
+    boolean prefixed = options.prefixes().containsKey(name);
+    if (meaning == Meaning.IDS
+        && !prefixed
+        && leaves.getFirst().logicalType() instanceof LogicalType.DecimalType decimal
+        && decimal.scale() > 0) {
+      throw new FormatException(
+          "the column %s holds decimals: cast them to floats for one packed tag, or if they are ids, give --prefix"
+              .formatted(TableOptions.quote(name)));
+    } else if (meaning == Meaning.FLOATS && prefixed) {
       throw new FormatException(
           "the column %s holds floats, which become one tag: if they are ids, cast them to integers"
               .formatted(TableOptions.quote(name)));
     }
     String label = packed ? name : options.prefixes().getOrDefault(name, name + ":");
-    return new ParquetList(name, label.getBytes(UTF_8), leaves, packed);
+    return new ParquetList(name, label.getBytes(UTF_8), leaves, packed, meaning);
   }
 
   ParquetValues typeOf(SchemaNode.PrimitiveNode leaf) {

@@ -110,9 +110,9 @@ record ParquetTags(List<SchemaNode> leaves, boolean listed, @Nullable SchemaNode
     String first = pair.getFirst().name();
     String last = pair.getLast().name();
     int order =
-        nameField == null
-            ? namelike(first) - namelike(last)
-            : Boolean.compare(first.equals(nameField), last.equals(nameField));
+        first.equals(nameField) || last.equals(nameField)
+            ? Boolean.compare(first.equals(nameField), last.equals(nameField))
+            : namelike(first) - namelike(last);
     if (order == 0) {
       throw new FormatException(
           "is a tag's name %s or %s? Say which with --name-field"

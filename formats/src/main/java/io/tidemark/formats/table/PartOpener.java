@@ -29,12 +29,6 @@ final class PartOpener implements Closeable {
       throw new FormatException(
           "--prefix is for lists beside other columns, so leave out --tags-column");
     }
-    if (file.format() == TableFile.Format.JSONL
-        && options.expiresColumn() != null
-        && !options.expiresColumn().equals("expires")) {
-      throw new FormatException(
-          "--expires-column is for Parquet and CSV; in JSON Lines the field is always \"expires\"");
-    }
     if (options.expiresColumn() != null && options.valuesAreDeadlines()) {
       throw new FormatException("give either --expires-column or --values-are-deadlines");
     }

@@ -8,6 +8,8 @@ import io.tidemark.formats.RowBuilder;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +83,18 @@ public record TableOptions(
       throw new FormatException(
           "a column named \"deleted\" deletes no row: give deletions, and rows with such a tag, as JSON Lines");
     }
+  }
+
+  /** The value of each flag that changes how files are read. */
+  Map<String, String> byFlag() {
+    Function<@Nullable String, String> shown = name -> name == null ? "none" : quote(name);
+    return Map.of(
+        "--key-column", quote(keyColumn),
+        "--tags-column", shown.apply(tagsColumn),
+        "--name-field", shown.apply(nameField),
+        "--expires-column", shown.apply(expiresColumn),
+        "--values-are-deadlines", Boolean.toString(valuesAreDeadlines),
+        "--prefix", new TreeMap<>(prefixes).toString());
   }
 
   /** Where a column is, given the names of all, which must differ. */

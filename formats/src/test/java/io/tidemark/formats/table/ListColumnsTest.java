@@ -84,7 +84,7 @@ class ListColumnsTest {
   @CsvSource({
     "null-float,, a null among its floats",
     "huge-float,, the list vector holds 1.0E99",
-    "lists, age, check --prefix",
+    "ids-decimals,, cast them to floats",
     "lists, vector, cast them to integers"
   })
   void aMistakeIsNamed(String file, String prefixed, String cause) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +77,13 @@ final class Party {
           409,
           "part_repeated",
           "another command is uploading part %d of this build".formatted(uploader + 1));
+    }
+    for (Member other : members.values()) {
+      Optional<String> difference = member.asked().readsOtherwiseThan(other.asked());
+      if (difference.isPresent()) {
+        throw new ApiException(
+            409, "parts_differ", "another command with this --id has " + difference.get());
+      }
     }
     members.put(uploader, member);
     joinedNanos = System.nanoTime();

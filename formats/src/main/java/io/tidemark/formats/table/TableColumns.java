@@ -1,0 +1,129 @@
+package io.tidemark.formats.table;
+
+import io.tidemark.formats.FormatException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the footers and headers of a table's files say of its columns.
+ *
+ * @param timestampTags the tags that Parquet files give as timestamps
+ * @param reading how the files are read: each option's value, and each column's meaning where it
+ *     has values. The commands that upload one build must not contradict each other in it
+ */
+public record TableColumns(Set<String> timestampTags, Map<String, String> reading) {
+  /** What a column's values become. */
+  enum Meaning {
+    PLAIN("plain values"),
+    IDS("lists of ids"),
+    FLOATS("lists of floats"),
+    PAIRS("names with values"),
+    /** It has no values, so its type may be anything that a data frame inferred. */
+    NONE("nothing");
+
+    private final String words;
+
+    Meaning(String words) {
+      this.words = words;
+    }
+  }
+
+  private record OfFile(TableFile file, Map<String, Meaning> columns, List<String> timestamps) {}
+
+  /**
+   * Refuses a column with two meanings, and an option that fits no file.
+   *
+   * @param whole false if other commands have more of the table's files
+   * @param anyTag stands for the tags of a map or list of timestamps, whose names are in the rows
+   */
+  public static TableColumns of(
+      List<TableFile> files, TableOptions options, boolean whole, String anyTag) {
+    boolean parquet = has(files, TableFile.Format.PARQUET);
+    List<TableFile> described =
+        files.stream()
+            .filter(file -> file.format() != TableFile.Format.JSONL && (parquet || !whole))
+            .toList();
+    List<OfFile> all =
+        described.parallelStream()
+            .map(file -> of(file, options, anyTag))
+            .filter(Objects::nonNull)
+            .toList();
+    Map<String, Meaning> meanings = agreed(all);
+    if (all.size() == described.size() && (whole || parquet)) {
+      requireFit(options, meanings, parquet || has(files, TableFile.Format.CSV));
+    }
+    var reading = new TreeMap<>(options.byFlag());
+    meanings.forEach((column, meaning) -> {
+      if (meaning != Meaning.NONE) {
+        reading.put("the column " + TableOptions.quote(column), meaning.words);
+      }
+    });
+    return new TableColumns(
+        all.stream().flatMap(each -> each.timestamps.stream()).collect(Collectors.toSet()),
+        reading);
+  }
+
+  private static boolean has(List<TableFile> files, TableFile.Format format) {
+    return files.stream().anyMatch(file -> file.format() == format);
+  }
+
+  private static @Nullable OfFile of(TableFile file, TableOptions options, String anyTag) {
+    try (var opener = new PartOpener(options, _ -> {});
+        Part part = opener.open(file)) {
+      return part instanceof ParquetPart parquet
+          ? new OfFile(file, parquet.layout().meanings(), parquet.layout().timestampTags(anyTag))
+          : new OfFile(file, ((CsvPart) part).meanings(), List.of());
+    } catch (IllegalArgumentException e) {
+      return null; // Reading its rows reports that, with the file's name.
+    } catch (IOException e) {
+      throw new UncheckedIOException(file.path() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Map<String, Meaning> agreed(List<OfFile> files) {
+    var meanings = new HashMap<String, Meaning>();
+    var shownBy = new HashMap<String, TableFile>();
+    for (OfFile each : files) {
+      each.columns.forEach((column, meaning) -> {
+        Meaning before = meanings.getOrDefault(column, Meaning.NONE);
+        if (before == Meaning.NONE) {
+          meanings.put(column, meaning);
+          shownBy.put(column, each.file);
+        } else if (meaning != Meaning.NONE && meaning != before) {
+          throw new FormatException(
+              "the column %s holds %s in %s, and %s in %s: give it one type in all files"
+                  .formatted(
+                      TableOptions.quote(column),
+                      before.words,
+                      Objects.requireNonNull(shownBy.get(column)).path(),
+                      meaning.words,
+                      each.file.path()));
+        }
+      });
+    }
+    return meanings;
+  }
+
+  private static void requireFit(
+      TableOptions options, Map<String, Meaning> meanings, boolean hasColumns) {
+    if (!hasColumns
+        && !Objects.requireNonNullElse(options.expiresColumn(), "expires").equals("expires")) {
+      throw new FormatException(
+          "--expires-column is for Parquet and CSV; in JSON Lines the field is always \"expires\"");
+    }
+    for (String name : options.prefixes().keySet()) {
+      if (meanings.getOrDefault(name, Meaning.PLAIN) == Meaning.PLAIN) {
+        throw new FormatException(
+            "no list or map is named %s: check --prefix".formatted(TableOptions.quote(name)));
+      }
+    }
+  }
+}

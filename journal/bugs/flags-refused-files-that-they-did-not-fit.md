@@ -1,0 +1,11 @@
+# A flag refused the files and columns that it did not fit
+
+**Found by:** An independent test of a first hour's use.
+
+**How it showed:** `--expires-column` refused the JSON Lines of deletions beside a Parquet build. `--name-field id` refused a second list of names and values. `--prefix` refused a part whose list was all null.
+
+**Cause:** Each file had to fit every flag.
+
+**Fix:** A flag applies where it fits. `TableColumns` refuses `--expires-column` or `--prefix` if it fits no file.
+
+**Test:** `TableColumnsTest`.

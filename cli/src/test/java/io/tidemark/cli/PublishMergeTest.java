@@ -1,16 +1,22 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.tidemark.core.Features;
 import io.tidemark.simkit.Seed;
+import io.tidemark.transfer.backup.StateExport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +85,53 @@ class PublishMergeTest {
             "{'key':'bob','tags':{}}",
             "{'key':'dee','tags':{'score':'4'}}");
     assertThat(origin.run("publish", job, "--merge", "--id", "scores").out()).contains("already");
+  }
+
+  private void awaitFeatures() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> StateExport.features(origin.http()).contains(Features.RELEASE_5_1));
+  }
+
+  @Test
+  void aRetryIsKnownByItsLinesOnceItsCutIsGone() throws IOException {
+    awaitFeatures();
+    String write =
+        "{\"changes\": [{\"op\": \"delete\", \"key\": \"x\"}], \"writer\": \"w\", \"seq\": %d}";
+    origin.write(write.formatted(1));
+    Path job = cut("rows.jsonl", "{'key': 'ann', 'tags': {'score': 9}}");
+    origin.write(write.formatted(2));
+    publish(job, "--merge", "--id", "scores");
+    assertThat(origin.run("cut", "release", "--stamp", job).code()).isZero();
+
+    Outcome again = origin.run("publish", job, "--merge", "--id", "scores");
+    assertThat(again.out()).as(again.err()).contains("Version 2 was already published");
+    assertThat(origin.run("publish", job, "--merge", "--id", "scores", "--replace", "s").err())
+        .contains("other rows");
+    Files.writeString(job.resolve("rows.jsonl"), "{\"key\": \"ann\", \"tags\": {\"score\": 8}}");
+    assertThat(origin.run("publish", job, "--merge", "--id", "scores").err())
+        .contains("other rows");
+  }
+
+  private Path cutOfMany(String tags) throws IOException {
+    return cut(
+        "rows.jsonl",
+        IntStream.range(0, 2_000)
+            .mapToObj(n -> "{'key': 'u%d', 'tags': {%s}}\n".formatted(n, tags.replace("#", "" + n)))
+            .collect(Collectors.joining()));
+  }
+
+  @Test
+  void aNullIsNoRuinButAnEmptyReplacementIs() throws IOException {
+    awaitFeatures();
+    publish(cutOfMany("'age': 3, 'old-score': 1, 'seg:#': ''"), "--merge", "--force=table");
+    Path job = cutOfMany("'score': #, 'old-score': null");
+
+    assertThat(origin.run("publish", job, "--merge", "--replace", "seg:", "--force=size").err())
+        .contains("\"seg:*\" would vanish")
+        .doesNotContain("old-score", "whole row");
+    publish(job, "--merge");
+    assertThat(rows()).contains("{'key':'u7','tags':{'age':'3','score':'7','seg:7':''}}");
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.tidemark.publish;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.Merged;
+import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.status.Words;
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Change;
@@ -17,7 +19,9 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a build that does plain harm to a tag in over half of the rows that it gives. */
 final class ContentCheck {
@@ -32,7 +36,14 @@ final class ContentCheck {
 
   /** {@code sentRows} includes the deletions of a build of changed rows. */
   static void run(
-      Measures draft, long sentRows, boolean changedOnly, long logAfter, BuildSite site, Job job) {
+      Measures draft,
+      long sentRows,
+      PublishRequest request,
+      long logAfter,
+      BuildSite site,
+      Job job) {
+    boolean changedOnly = request.changedOnly();
+    Merged merged = request.merged();
     long given = sentRows - (changedOnly ? draft.difference().removed() : 0);
     if (given < MIN_ROWS) {
       return;
@@ -40,7 +51,9 @@ final class ContentCheck {
     TagTally tally = draft.difference().tags();
     Set<String> shapes = tally.shapes();
     var counters = new HashSet<String>();
-    List<TagTally.Harm> harms = tally.harms(given / 2, counters);
+    Supplier<List<TagTally.Harm>> judge =
+        () -> tally.harms(given / 2, counters).stream().filter(it -> !isNamed(it, merged)).toList();
+    List<TagTally.Harm> harms = judge.get();
     // A job may well reset or drop counters. Only a build that would be refused pays for the
     // search.
     var seen = new HashSet<ByteBuffer>();
@@ -63,7 +76,7 @@ final class ContentCheck {
           }
         }
       }
-      harms = counters.size() > known ? tally.harms(given / 2, counters) : harms;
+      harms = counters.size() > known ? judge.get() : harms;
     }
     if (!harms.isEmpty()) {
       throw new NotAllowedException(
@@ -75,8 +88,17 @@ final class ContentCheck {
                       .limit(NAMED)
                       .map(TagTally.Harm::describe)
                       .collect(Collectors.joining("; ")),
-                  changedOnly ? " Each line of a --changed-only build replaces its whole row." : "",
+                  changedOnly && merged == null
+                      ? " Each line of a --changed-only build replaces its whole row."
+                      : "",
                   Guess.CONTENT.flag()));
     }
+  }
+
+  /** A merge removes only what its lines give as null, and what lies under a replaced prefix. */
+  private static boolean isNamed(TagTally.Harm harm, @Nullable Merged merged) {
+    return merged != null
+        && harm.vanishes()
+        && merged.replaced().stream().noneMatch(harm::mayBeUnder);
   }
 }

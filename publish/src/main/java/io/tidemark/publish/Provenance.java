@@ -151,12 +151,25 @@ public final class Provenance {
       throw used(earlier, "which has another stamp");
     } else if (basis != null && basis.isChangedOnly() && !request.changedOnly()) {
       throw used(earlier, "which differs in --changed-only");
+    } else if (basis != null && request.merged() != null && comparesLines(earlier, request)) {
+      if (basis.uploads().getFirst() != request.merged().lines()) {
+        throw used(earlier, "which has other rows");
+      }
     } else if (basis != null && files != null && !basis.files().equals(files)) {
       throw used(earlier, "which has other rows");
     }
   }
 
-  /** The same for one of the commands that upload a build together, given its own rows' digest. */
+  /** Whether both are merges, which are told apart by their lines and not by the merged rows. */
+  public static boolean comparesLines(Published earlier, PublishRequest request) {
+    Basis basis = earlier.terms().basis();
+    return request.merged() != null && basis != null && basis.uploads().size() == 1;
+  }
+
+  /**
+   * As {@link #checkRetry}, for one of the commands that upload a build together, given its own
+   * rows' digest.
+   */
   public static void checkRetryOfPart(
       Published earlier, PublishRequest request, int uploader, int parts, @Nullable Digest own) {
     checkRetry(earlier, request, null);

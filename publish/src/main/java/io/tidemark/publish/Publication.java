@@ -1,6 +1,7 @@
 package io.tidemark.publish;
 
 import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.Merged;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.core.Features;
@@ -142,7 +143,7 @@ public final class Publication implements AutoCloseable {
             0,
             null,
             uploads.size() == 1
-                ? List.of()
+                ? Stream.ofNullable(request.merged()).map(Merged::lines).toList()
                 : uploads.stream().map(each -> each.digest().low()).toList(),
             site.catalog().features().contains(Features.RELEASE_5_1)
                 ? Objects.requireNonNullElse(request.cut(), "")
@@ -324,8 +325,7 @@ public final class Publication implements AutoCloseable {
       }
       // Another table has other tags.
       if (base != 0 && !request.forces(Guess.CONTENT) && !request.forces(Guess.TABLE)) {
-        ContentCheck.run(
-            draft.measures(), rows.count(), request.changedOnly(), lease.after(), site, job);
+        ContentCheck.run(draft.measures(), rows.count(), request, lease.after(), site, job);
       }
 
       if (request.dryRun() || application.hasOtherSenders()) {

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveCounters whether a counter that can be read in two ways is to keep its live value
  * @param reading for one of several parts, how it reads its files: a value for each option and
  *     column. No other part may have another value for one of those
+ * @param merged null unless its rows were made by a merge
  * @param reverted null unless it is a revert, which only an operator may publish
  */
 public record PublishRequest(
@@ -60,6 +61,7 @@ public record PublishRequest(
     @Nullable Set<String> timestampTags,
     @Nullable Boolean liveCounters,
     @Nullable Map<String, String> reading,
+    @Nullable Merged merged,
     @Nullable Reverted reverted) {
 
   /** The offset of a source of which a table holds nothing. */
@@ -128,6 +130,10 @@ public record PublishRequest(
 
   public PublishRequest readAs(Map<String, String> how) {
     return copy().reading(how).build();
+  }
+
+  public PublishRequest mergedFrom(@Nullable Merged lines) {
+    return copy().merged(lines).build();
   }
 
   public PublishRequest reverting(Reverted changes) {

@@ -29,6 +29,7 @@ public final class PublishRequestBuilder {
   private @Nullable Set<String> timestampTags;
   private @Nullable Boolean liveCounters;
   private @Nullable Map<String, String> reading;
+  private @Nullable Merged merged;
   private @Nullable Reverted reverted;
 
   PublishRequestBuilder(long at, List<String> files) {
@@ -58,6 +59,7 @@ public final class PublishRequestBuilder {
     timestampTags = from.timestampTags();
     liveCounters = from.liveCounters();
     reading = from.reading();
+    merged = from.merged();
     reverted = from.reverted();
   }
 
@@ -166,6 +168,11 @@ public final class PublishRequestBuilder {
     return this;
   }
 
+  PublishRequestBuilder merged(@Nullable Merged merged) {
+    this.merged = merged;
+    return this;
+  }
+
   PublishRequestBuilder reverted(@Nullable Reverted reverted) {
     this.reverted = reverted;
     return this;
@@ -195,6 +202,7 @@ public final class PublishRequestBuilder {
         timestampTags,
         liveCounters,
         reading,
+        merged,
         reverted);
   }
 }

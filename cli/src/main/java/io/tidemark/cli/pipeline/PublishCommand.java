@@ -1,6 +1,7 @@
 package io.tidemark.cli.pipeline;
 
 import io.tidemark.api.publish.Guess;
+import io.tidemark.api.publish.Merged;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.cli.Action;
@@ -268,22 +269,35 @@ public final class PublishCommand extends Action {
       } else if (request.checksParts()) {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
       }
-      if (!part.isWhole() && StateExport.features(origins).contains(Features.RELEASE_5_1)) {
+      boolean describes =
+          (merge || !part.isWhole())
+              && StateExport.features(origins).contains(Features.RELEASE_5_1);
+      if (describes && !part.isWhole()) {
         var reading = new HashMap<>(columns.reading());
         reading.put("--attempt", attempt.isEmpty() ? "none" : attempt);
         request = request.readAs(reading);
       }
-      if (merging != null) {
-        merging.readJob(options, request.expectRows(), request.checksParts());
-        progress("laying the lines over the cut's rows");
-        Merge.Rows rows = merging.layOverCut(origins, stamp);
-        files = List.of(rows.file());
-        options = new TableOptions("key", null, null, true);
-        request = request(stamp, files, rows.count(), told);
-      }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
       var upload = new Upload(origins, timeout, advice, this::progress).by(writer).of(merging);
-      JsonNode outcome = upload.publish(request, part, files, options);
+      JsonNode outcome;
+      if (merging == null) {
+        outcome = upload.publish(request, part, files, options);
+      } else {
+        merging.readJob(options, request.expectRows(), request.checksParts());
+        Merged lines = describes ? merging.summary() : null;
+        // The cut of a merge that was published may be gone.
+        outcome = describes ? upload.findEarlier(request.mergedFrom(lines)).orElse(null) : null;
+        if (outcome == null) {
+          progress("laying the lines over the cut's rows");
+          Merge.Rows rows = merging.layOverCut(origins, stamp);
+          List<TableFile> whole = List.of(rows.file());
+          outcome =
+              upload.publish(
+                  request(stamp, whole, rows.count(), told).mergedFrom(lines),
+                  whole,
+                  new TableOptions("key", null, null, true));
+        }
+      }
       long version;
       Object forPrograms;
       String forPeople;

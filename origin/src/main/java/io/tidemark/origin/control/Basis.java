@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     relied on before they were live; 0 if none
  * @param keptFrom the oldest whose changes were merged; past {@code kept} if there is none
  * @param edits which rows and tags a build of changed rows changed; null once that is let go
- * @param uploads half of the digest of each command's rows, if several uploaded it
+ * @param uploads half of the digest of each command's rows, if several uploaded it. For a merge,
+ *     the digest of its job's lines
  * @param cut the name of the cut that its stamp gave, or empty if that gave none. Null before
  *     {@code release-5-1}
  */

@@ -29,10 +29,22 @@ public final class TagTally {
   private static final int NAMES_LISTED = 8;
 
   private static final int LINES = 100;
+  private static final String VANISH = "vanish";
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
 
   /** What a build does to a tag in so many rows. {@code tag} is a name, or a family's label. */
   public record Harm(String tag, String what, long rows) {
+    public boolean vanishes() {
+      return what.equals(VANISH);
+    }
+
+    /** Whether it may be about a name that begins so. */
+    public boolean mayBeUnder(String prefix) {
+      String start = new String(prefix.getBytes(UTF_8), ISO_8859_1);
+      return tag.startsWith(start)
+          || (tag.endsWith("*") && start.startsWith(tag.substring(0, tag.length() - 1)));
+    }
+
     public String describe() {
       return "the tag %s would %s in %s rows"
           .formatted(BytesJson.quote(tag.getBytes(ISO_8859_1)), what, Words.count(rows));
@@ -115,7 +127,7 @@ public final class TagTally {
 
   private static Stream<Harm> harms(String tag, Counts counts, long mostRows) {
     return Stream.of(
-            new Harm(tag, "vanish", Math.round(counts.vanished)),
+            new Harm(tag, VANISH, Math.round(counts.vanished)),
             new Harm(tag, "lose its deadline", Math.round(counts.undated)),
             new Harm(tag, "fall from many values to one", Math.round(counts.flattened())))
         .filter(harm -> harm.rows > mostRows);

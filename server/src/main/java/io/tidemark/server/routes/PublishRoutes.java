@@ -183,6 +183,8 @@ public final class PublishRoutes {
     Optional<Published> earlier = site.versions().history().withId(asked.id());
     if (earlier.isPresent() && !asked.dryRun()) {
       return retry(earlier.get(), asked, (int) uploader, (int) parts, request.query("digest"));
+    } else if (request.queryFlag("only_asks")) {
+      return Response.json(Map.of());
     }
     Outcome.Refused takenOver =
         asked.followed() == null ? null : consensus.standby().refusalToCopy();
@@ -255,7 +257,10 @@ public final class PublishRoutes {
     } catch (NotAllowedException e) {
       throw Errors.explain(e);
     }
-    boolean settled = (digest != null && digest.matches(DIGEST)) || earlier.terms().basis() == null;
+    boolean settled =
+        (digest != null && digest.matches(DIGEST))
+            || earlier.terms().basis() == null
+            || Provenance.comparesLines(earlier, asked);
     return Response.of(
         Response.JSON_LINES,
         Json.bytes(

@@ -217,15 +217,17 @@ public final class Attempt {
   }
 
   private Call request() {
+    return part.on(callFor(request)).query("series", series).query("writer", writer);
+  }
+
+  static Call callFor(PublishRequest request) {
     // An older origin refuses a field that it does not know, even a null one.
     ObjectNode fields = Json.mapper().valueToTree(request);
     if (fields.get("reverted") instanceof ObjectNode reverted) {
       reverted.removeNulls();
     }
     fields.putPOJO("files", new Places(request.files()).sent());
-    return part.on(Call.post(request.reverts() ? RevertReport.PATH : "/v1/publish"))
-        .query("series", series)
-        .query("writer", writer)
+    return Call.post(request.reverts() ? RevertReport.PATH : "/v1/publish")
         .query("confirms", true)
         .query("divides", true)
         .json(Json.bytes(fields.removeNulls()))

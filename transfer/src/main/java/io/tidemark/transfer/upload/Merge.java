@@ -2,6 +2,7 @@ package io.tidemark.transfer.upload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.publish.Merged;
 import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,7 @@ public final class Merge implements Closeable {
 
   private final AtomicLongArray filter = new AtomicLongArray(FILTER_WORDS);
   private final AtomicLongArray rowsByFile;
+  private final LongAdder digest = new LongAdder();
   private final int cores = Runtime.getRuntime().availableProcessors();
 
   /** The merged rows, as one file of JSON Lines. */
@@ -107,6 +110,7 @@ public final class Merge implements Closeable {
     public void row(int file, long place, byte[] row, int length) {
       var in = new Decoder(row, 0, length);
       byte[] key = in.bytes();
+      digest.add(Shards.hash(row, 0, length));
       note(file, key).add(Kind.ROW, file, place, row, 0, length);
       var names = new Tags.Builder();
       for (var tag = new TagCursor().reset(row, in.offset(), length - in.offset()); tag.next(); ) {
@@ -119,6 +123,7 @@ public final class Merge implements Closeable {
 
     @Override
     public void deletion(int file, long place, byte[] key) {
+      digest.add(~Shards.hash(key, 0, key.length));
       note(file, key).add(Kind.DELETION, file, place, key, 0, key.length);
       name(Kind.DELETION, key, Tags.EMPTY);
     }
@@ -142,6 +147,13 @@ public final class Merge implements Closeable {
 
   private MergeBucket bucket(long hash) {
     return buckets.get(Shards.of(hash) % BUCKETS);
+  }
+
+  /** Comes after {@link #readJob}. */
+  public Merged summary() {
+    return new Merged(
+        digest.sum() + replaced.stream().mapToLong(it -> Shards.hash(it, 0, it.length)).sum(),
+        replaced.stream().map(prefix -> new String(prefix, UTF_8)).toList());
   }
 
   /** Comes after {@link #readJob}. */

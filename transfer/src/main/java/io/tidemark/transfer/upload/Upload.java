@@ -10,6 +10,7 @@ import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
 import io.tidemark.formats.table.TableReader;
 import io.tidemark.transfer.Failure;
+import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -72,7 +74,13 @@ public final class Upload {
     return publish(request, UploadPart.WHOLE, files, options);
   }
 
-  /** The same for one part's files. */
+  /** The event with the "earlier" version, if a merge of the same lines has used this id. */
+  public Optional<JsonNode> findEarlier(PublishRequest merge) {
+    return Optional.of(Replies.tree(origins.call(Attempt.callFor(merge).query("only_asks", true))))
+        .filter(event -> event.has("earlier"));
+  }
+
+  /** As {@link #publish(PublishRequest, List, TableOptions)}, for one part's files. */
   public JsonNode publish(
       PublishRequest request, UploadPart part, List<TableFile> files, TableOptions options)
       throws IOException {

@@ -1,6 +1,7 @@
 """Origins of this release are restored from a backup of 0.4.1. A subscriber stays on 0.4.1, so `release-5` is not enabled, and
 "you can downgrade node by node until a feature is enabled" (upgrading.md). The downgraded origins must keep one log, and
-the subscriber must stay current. The control upgrades the origins on their folders, with no restore. --early downgrades before a Raft snapshot."""
+the subscriber must stay current, unless `status` has said that no origin can go back, and the first that tries exits and asks for an upgrade.
+The control upgrades the origins on their folders, with no restore. --early downgrades before a Raft snapshot."""
 
 import sys
 import time
@@ -37,6 +38,9 @@ def scenario():
     if "release-5" in c.features():
         raise RuntimeError("release-5 is enabled beside a subscriber of 0.4.1")
 
+    warned = "none can be downgraded to 0.4.1" in c.cli("status", ok=False).said
+    if warned and CONTROL:
+        return False, "expected an upgrade with no restore to leave the way back open, got a warning"
     count = 2
     for o in reversed(c.origins):
         o.roll(former)
@@ -44,6 +48,11 @@ def scenario():
         time.sleep(2)
         if o.p.poll() is not None:
             said = [line.strip() for line in o.p.said().splitlines() if "Exception" in line]
+            if warned and "upgrade this node" in o.p.said():
+                o.roll(TM).wait()
+                c.write(inc("c"))
+                count += 1
+                break
             return (
                 False,
                 f"expected {o.name} to run on 0.4.1 while no new feature is enabled, got exit {o.p.poll()}: {said[-1:]}",

@@ -81,6 +81,14 @@ public final class OneOrigin implements AutoCloseable {
 
   /** As if started with --await-restore. */
   static OneOrigin awaitingRestore(Path dir) throws IOException {
+    return awaitingRestore(dir, KeptPort.any(), KeptPort.any());
+  }
+
+  OneOrigin replacedByOneThatAwaitsARestore(Path dir) throws IOException {
+    return awaitingRestore(dir, listenPort, httpPort);
+  }
+
+  private static OneOrigin awaitingRestore(Path dir, KeptPort listenPort, KeptPort httpPort) throws IOException {
     var usual = OriginOptions.of(Map.of());
     return new OneOrigin(
         dir,
@@ -97,8 +105,8 @@ public final class OneOrigin implements AutoCloseable {
             usual.preferredLeader(),
             Duration.ZERO,
             usual.maxUnreadyPercent()),
-        KeptPort.any(),
-        KeptPort.any());
+        listenPort,
+        httpPort);
   }
 
   private static OriginOptions retaining(Duration log) {
@@ -147,8 +155,11 @@ public final class OneOrigin implements AutoCloseable {
     return http;
   }
 
+  /** A restore goes by the subscribers that have been heard, and waits for no others. */
   public Outcome run(Object... args) {
-    return Outcome.at(url(), Stream.of(args).map(Object::toString).toArray(String[]::new));
+    Stream<String> more = Stream.of("--no-subscribers").filter(_ -> args[0].equals("restore"));
+    return Outcome.at(
+        url(), Stream.concat(Stream.of(args).map(Object::toString), more).toArray(String[]::new));
   }
 
   public JsonNode call(Call call) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -245,6 +246,17 @@ class OvertakeTest {
     assertThat(standby.call(Call.get("/v1/versions")).findValuesAsString("id"))
         .last()
         .isEqualTo("own");
+  }
+
+  @Test
+  void checkNamesATableWhoseWritesWaitForAFollowerThatHasStopped() {
+    assertThat(standby.run("sources", "retire", "tidemark.followed").code()).isZero();
+    primary.call(written(1, TAG));
+    copy(primary, standby);
+    assertHeldBack(standby, fed(0, ERASE));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> standby.run("check").out().contains("takes no writes until `tidemark follow`"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.core.Features;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -149,6 +150,145 @@ class RecoveryRefusalsTest extends TableStory {
       assertThat(refusal("restore", "--dry-run", "--from", rescue, "--erasures", list))
           .contains("after position 2", "--forget-erasures");
       run("restore", "--dry-run", "--from", rescue, "--erasures", list, "--forget-erasures");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"list", "forget"})
+  void soIsABackupFromBeforeTheFirstErasure(String word) throws Exception {
+    create("t");
+    Path night = backUp("--table", "t");
+    erase("t", "k");
+    Path list = backUp("--table", "t", "--only-erasures");
+    try (SidecarNode node = sidecar("t")) {
+      node.subscriber().table("t").awaitPosition(2, LIMIT);
+      loseTheOrigin();
+
+      Outcome plain = Outcome.at(origin.url(), "restore", "--from", night.toString());
+      assertThat(plain.code()).isOne();
+      assertThat(plain.err()).contains("subscriber sidecar has applied an erasure", "--erasures");
+      assertThat(refusal("restore", "--from", night, "--erasures", night)).contains("that list");
+
+      run("restore", "--from", night, word.equals("list") ? "--erasures=" + list : "--forget-erasures");
+      assertThat(value(origin, "t")).isEqualTo(word.equals("list") ? null : "t");
+    }
+  }
+
+  @Test
+  void aTableThatIsRestoredUnderAnotherNameAgainKeepsTheErasuresOfBoth() throws IOException {
+    create("t");
+    erase("t", "early");
+    write("t", List.of(Change.put("j", Map.of("v", "1"))));
+    Path night = backUp("--all-tables");
+    run("restore", "--from", night, "--table", "t", "--as", "copy", "--erasures", night);
+    erase("t", "j");
+    erase("copy", "k");
+    Path list = backUp("--all-tables", "--only-erasures");
+    loseTheOrigin();
+    Outcome again =
+        run("restore", "--from", night, "--table", "t", "--as", "copy", "--erasures", list, "--json");
+    assertThat(again.json().findValuesAsString("erased_since")).containsExactly("2");
+    assertThat(value(origin, "copy")).isNull();
+  }
+
+  @Test
+  void aRestoreOfNamedTablesKeepsTheDropsOfAllOthers() throws IOException {
+    create("t", "gone");
+    Path night = backUp("--all-tables");
+    run("table", "drop", "gone", "--yes");
+    Path list = backUp("--all-tables", "--only-erasures");
+    loseTheOrigin();
+    run("restore", "--from", night, "--erasures", list, "--table", "t");
+    assertThat(origin.call(Call.get("/v1/drops")).path("names").toString()).contains("gone");
+  }
+
+  @Test
+  void aSubscribersBackupNamesTheFeaturesOfItsOwnCluster() throws Exception {
+    create("t");
+    try (SidecarNode node = sidecar("t")) {
+      origin.close();
+      origin = origin.replacedByOneThatAwaitsARestore(dir.resolve("empty"));
+      run("table", "create", "t", "--no-builds", "--await-restore");
+      awaitOrphan();
+      Path rescue = backUp("--table", "t", "--subscriber", node.node().http());
+      assertThat(Files.readString(rescue.resolve("backup.json"))).contains(Features.supported());
+    }
+  }
+
+  private void eraseAndReturn(String value) {
+    erase("t", "k");
+    write("t", List.of(Change.unerase("k")));
+    put("t", value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredClustersListDropsAReturningUserOnlyForALaterErasure(boolean again) throws IOException {
+    create("t");
+    eraseAndReturn("back");
+    Path night = backUp("--table", "t");
+    Path former = backUp("--table", "t", "--only-erasures");
+    loseTheOrigin();
+    run("restore", "--from", night, "--erasures", night);
+    Path restored = backUp("--table", "t");
+    if (again) {
+      eraseAndReturn("again");
+    }
+    Path list = backUp("--table", "t", "--only-erasures");
+
+    loseTheOrigin();
+    run("restore", "--from", night, "--erasures", list);
+    assertThat(value(origin, "t")).isEqualTo(again ? null : "back");
+    loseTheOrigin();
+    run("restore", "--from", restored, "--erasures", former);
+    assertThat(value(origin, "t")).isEqualTo("back");
+  }
+
+  @Test
+  void thatIsNotKnownOfAClusterThatALaterBackupSeeded() throws IOException {
+    create("t");
+    eraseAndReturn("back");
+    Path night = backUp("--table", "t");
+    eraseAndReturn("again");
+    Path later = backUp("--table", "t");
+    loseTheOrigin();
+    run("restore", "--from", later, "--erasures", later);
+    Path list = backUp("--table", "t", "--only-erasures");
+    assertThat(refusal("restore", "--dry-run", "--from", night, "--erasures", list))
+        .contains("1 keys had returned", "--forget-erasures");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "write", "build"})
+  void aFailoverNeedsAWordOnlyIfASubscriberHasWhatWasNotCopied(String lost) throws Exception {
+    run("table", "create", "t");
+    run("publish", build("monday"), "--table", "t", "--at", 0, "--wait");
+    put("t", "copied");
+    var standby = new OneOrigin(dir.resolve("standby"));
+    try (SidecarNode node = sidecar("t")) {
+      done(standby.run("table", "create", "t", "--await-restore"));
+      done(standby.run("follow", "--table", "t", "--from", origin.url(), "--until-end"));
+      if (lost.equals("write")) {
+        node.subscriber().table("t").awaitPosition(put("t", "late"), LIMIT);
+      } else if (lost.equals("build")) {
+        run("publish", build("tuesday"), "--table", "t", "--at", 1, "--wait");
+        await().atMost(LIMIT).until(() -> "tuesday".equals(value(node.subscriber().table("t"))));
+      }
+    } finally {
+      origin.close();
+      origin = standby;
+    }
+    run("sources", "retire", "tidemark.followed", "--table", "t");
+    try (SidecarNode node = startSidecar("t")) {
+      awaitOrphan();
+      if (lost.equals("nothing")) {
+        run("adopt", "--table", "t");
+        put("t", "own");
+        await().atMost(LIMIT).until(() -> "own".equals(value(node.subscriber().table("t"))));
+      } else {
+        assertThat(refusal("adopt", "--table", "t"))
+            .contains(lost.equals("write") ? "give up 1 changes" : "a later version", "--give-up");
+      }
     }
   }
 

@@ -1,5 +1,12 @@
 package io.tidemark.cli;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tidemark.formats.Json;
+import tools.jackson.databind.node.ObjectNode;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -26,6 +33,66 @@ class StandbyFeaturesTest extends TableStory {
         assertThat(refused.err()).contains(Features.RELEASE_5, "--await-restore");
       }
       done(follow(standby, primary, WAITING.formatted("")));
+    }
+  }
+
+  @Test
+  void aFollowerCopiesNothingUntilItsClusterHasThePrimarysFeatures() throws Exception {
+    run("publish", build("monday"), "--at", 0);
+    try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
+      assertThat(enabled(standby)).isEqualTo(Features.BASELINE.size());
+      done(standby.run("follow", "--from", origin.url(), "--until-end"));
+      assertThat(enabled(standby)).isEqualTo(Features.supported().size());
+    }
+  }
+
+  @Test
+  void placingATableThatAwaitsARestoreEnablesOnlyWhatPlacingNeeds() throws Exception {
+    try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
+      assertThat(empty.run("table", "create", "t", "--placed").err()).contains(Features.RELEASE_5);
+      done(empty.run("table", "create", "t", "--placed", "--await-restore"));
+      assertThat(enabled(empty)).isEqualTo(Features.BASELINE.size() + 1);
+    }
+  }
+
+  /** A backup of the table t, which names only so many of the features. */
+  private Path backupWith(int features) throws Exception {
+    Path backup = dir.resolve("backup");
+    run("backup", "--table", "t", "--to", backup);
+    Path description = backup.resolve("backup.json");
+    String before = sha256(description);
+    var fields = (ObjectNode) Json.mapper().readTree(description);
+    Features.supported().stream().limit(features).forEach(fields.putArray("features")::add);
+    Files.writeString(description, fields.toString());
+    Path sums = backup.resolve("SHA256SUMS");
+    Files.writeString(sums, Files.readString(sums).replace(before, sha256(description)));
+    return backup;
+  }
+
+  private static String sha256(Path file) throws Exception {
+    return HexFormat.of()
+        .formatHex(MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(file)));
+  }
+
+  @Test
+  void aRestoreEnablesNoFeatureThatItsBackupLacks() throws Exception {
+    create("t");
+    run("table", "limit", "t", "--max-size", "1MB");
+    try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
+      done(empty.run("restore", "--from", backupWith(3)));
+      assertThat(empty.run("status", "--table", "t").out())
+          .contains("release-5 is enabled", "release-5-1 is not enabled");
+    }
+  }
+
+  @Test
+  void aPlainAdoptionWaitsUntilHostsThatWouldNotRefuseAreShutOut() throws Exception {
+    create("t");
+    try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
+      done(empty.run("restore", "--from", backupWith(Features.BASELINE.size())));
+      assertThatThrownBy(() -> empty.order(Call.post("/v1/adopt").query("table", "t")))
+          .hasMessageContainingAll(Features.RELEASE_5, "--give-up");
+      assertThat(empty.run("status").out()).contains("none can be downgraded to 0.4.1");
     }
   }
 

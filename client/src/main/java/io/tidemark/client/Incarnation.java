@@ -181,7 +181,6 @@ final class Incarnation {
   synchronized Status status(UnaryOperator<Health> amend) {
     Health health = health();
     Replica.Counts counts = replica.counts();
-    Catalog catalog = replica.catalog();
     var bulk = subscription.bulk();
     return new Status(
         self,
@@ -198,7 +197,7 @@ final class Incarnation {
         bulk.bytesReceived() + (before == null ? 0 : before.bulkBytesReceived()),
         bulk.bytesReceived(Role.SUBSCRIBER) + (before == null ? 0 : before.bulkBytesFromPeers()),
         replica.policy(),
-        catalog == null ? List.of() : catalog.features());
+        replica.features());
   }
 
   /**

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param memory null for a node that holds no rows
  * @param drainRequest a random number by which a host asks for a permit to drain. It states that
  *     until it is ready again, or needs none after all. Otherwise 0
+ * @param lastErasure see {@link io.tidemark.core.source.Cursors#lastErasure}. Hosts of release 0.5.0
+ *     do not say
  */
 public record Health(
     State state,
@@ -51,7 +53,8 @@ public record Health(
     EpochHistory history,
     Point rejectedCommit,
     @Nullable MemoryUse memory,
-    long drainRequest) {
+    long drainRequest,
+    long lastErasure) {
   public static final long NONE = -1;
 
   /** In the reason of a subscriber that waits for a first version. */
@@ -92,7 +95,8 @@ public record Health(
         EpochHistory.NONE,
         Point.NONE,
         null,
-        0);
+        0,
+        NONE);
   }
 
   /** The one-word verdict. */
@@ -169,7 +173,7 @@ public record Health(
         history,
         next.rejectedCommit,
         memory,
-        next.drainRequest);
+        next.drainRequest, lastErasure);
   }
 
   /** The same, as if it had rejected no version. */
@@ -209,10 +213,7 @@ public record Health(
         logStalenessMillis,
         leftBehind,
         all,
-        past,
-        rejectedCommit,
-        memory,
-        drainRequest);
+past, rejectedCommit, memory, drainRequest, lastErasure);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -232,10 +233,7 @@ public record Health(
         logStalenessMillis == NONE ? NONE : logStalenessMillis + millis,
         leftBehind,
         problems,
-        history,
-        rejectedCommit,
-        memory,
-        drainRequest);
+history, rejectedCommit, memory, drainRequest, lastErasure);
   }
 
   public void write(FieldWriter out) {
@@ -247,7 +245,7 @@ public record Health(
     if (!rejectedCommit.equals(Point.NONE)) {
       out.message(17, rejectedCommit::write);
     }
-    out.message(18, memory, MemoryUse::write).fixed(20, drainRequest);
+    out.message(18, memory, MemoryUse::write).fixed(20, drainRequest).uint(21, lastErasure, NONE);
   }
 
   public static Health read(FieldReader in) {
@@ -269,6 +267,6 @@ public record Health(
         in.message(16, EpochHistory::read),
         Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE),
         in.optionalMessage(18, MemoryUse::read),
-        in.fixed(20));
+        in.fixed(20), in.uint(21, NONE));
   }
 }

@@ -219,7 +219,7 @@ final class Samples {
         history(),
         point(),
         random.nextBoolean() ? new MemoryUse(position(), position()) : null,
-        anyLong());
+        anyLong(), position() - 1);
   }
 
   Digest digest() {

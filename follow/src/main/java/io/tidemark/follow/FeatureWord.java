@@ -1,5 +1,7 @@
 package io.tidemark.follow;
 
+import io.tidemark.transfer.backup.Seeding;
+import java.io.IOException;
 import io.tidemark.api.status.WriterList;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
@@ -28,6 +30,7 @@ final class FeatureWord {
   private final Origins origins;
   private final Consumer<String> progress;
   private long dueNanos = System.nanoTime();
+  private List<String> given = List.of();
   private boolean refused;
 
   FeatureWord(Upstream upstream, Origins origins, Consumer<String> progress) {
@@ -56,18 +59,20 @@ final class FeatureWord {
     return Replies.tree(cluster.call(Call.get("/v1/fleet"))).path("features");
   }
 
-  /** It is repeated, as only the memory of the origin that hears it keeps it. */
-  void give(Upstream.Look look) {
-    if (System.nanoTime() - dueNanos < 0) {
+  /** Returns once this cluster has every feature by which the changes of that look were saved. */
+  void give(Upstream.Look look) throws IOException {
+    if (System.nanoTime() - dueNanos < 0 && given.containsAll(Features.supported())) {
       return;
     }
-    dueNanos = System.nanoTime() + PAUSE.toNanos();
     Catalog there =
         Catalog.fromBytesOrTree(
             upstream.origins().callAt(look.origin(), brief(Call.get("/v1/catalog"))));
-    origins.call(
-        brief(Call.post("/v1/copies/features").query("names", String.join(",", there.features()))));
-    if (there.features().contains(Features.RELEASE_5)) {
+    if (!given.containsAll(there.features())) {
+      Seeding.inherit(origins, there.features(), progress);
+      given = there.features();
+    }
+    if (given.contains(Features.RELEASE_5) && System.nanoTime() - dueNanos >= 0) {
+      dueNanos = System.nanoTime() + PAUSE.toNanos();
       copy(there.policy().restrictions());
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.replica;
 
+import io.tidemark.core.Health;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.BatchIndex;
@@ -125,6 +126,12 @@ final class CursorTracker {
   /** That of the last change at whichever position the cursors are known. */
   EpochHistory history() {
     return book == null ? EpochHistory.NONE : book.history();
+  }
+
+  /** See {@link Health#lastErasure}. */
+  long lastErasure() {
+    Long last = book == null ? null : book.lastErasure();
+    return last == null ? Health.NONE : last;
   }
 
   /** Those of the served version, at whichever position they are known; null if they are not. */

@@ -63,7 +63,7 @@ public final class Replica {
   private final Rebuilding rebuilding;
   private Target target;
   private Runnable stopListening = () -> {};
-  private volatile @Nullable TablePolicy ownPolicy;
+  private volatile @Nullable Catalog ownCatalog;
   private @Nullable Health told;
   private long stopAt = Long.MAX_VALUE;
   private boolean toldReady;
@@ -419,7 +419,7 @@ public final class Replica {
     Served served = parts.served();
     Outcomes outcomes = planner.outcomes();
     if (catalog != null && !served.foreign()) {
-      ownPolicy = catalog.policy();
+      ownCatalog = catalog;
     }
     boolean wasReady = ready();
     boolean wasDraining = draining();
@@ -427,6 +427,7 @@ public final class Replica {
         new ReplicaHealth.Facts(
             served.logId(),
             reported.of(served.history(), served.foreign(), parts.env().clock().nanos()),
+            served.cursors().lastErasure(),
             parts.state().admitted() && !parts.state().incomplete(),
             parts.state().readers().warned(),
             planner.drain().request(),
@@ -511,9 +512,16 @@ public final class Replica {
 
   /** That of the served history, unless no catalog of that one was ever in reach. */
   public TablePolicy policy() {
-    Catalog offered = catalog();
-    return Objects.requireNonNullElse(
-        ownPolicy, offered == null ? TablePolicy.DEFAULT : offered.policy());
+    return lastOwnCatalog().map(Catalog::policy).orElse(TablePolicy.DEFAULT);
+  }
+
+  /** Those of the same cluster, which a backup from here must name. */
+  public List<String> features() {
+    return lastOwnCatalog().map(Catalog::features).orElse(List.of());
+  }
+
+  private Optional<Catalog> lastOwnCatalog() {
+    return Optional.ofNullable(ownCatalog).or(() -> Optional.ofNullable(catalog()));
   }
 
   /** The name of its primary parent; null when it has none. */

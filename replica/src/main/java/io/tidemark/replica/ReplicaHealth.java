@@ -32,6 +32,7 @@ final class ReplicaHealth {
   record Facts(
       @Nullable UUID logId,
       EpochHistory history,
+      long lastErasure,
       boolean ready,
       boolean draining,
       long drainRequest,
@@ -50,6 +51,7 @@ final class ReplicaHealth {
       return new Facts(
           null,
           EpochHistory.NONE,
+          Health.NONE,
           false,
           false,
           0,
@@ -142,7 +144,7 @@ final class ReplicaHealth {
         known.history(),
         known.rejected().commit(),
         table.memoryUse(known.counts().memoryBytes()),
-        known.drainRequest());
+        known.drainRequest(), known.lastErasure());
   }
 
   private Health.State state(Facts known, long stalenessMillis) {

@@ -1,5 +1,7 @@
 package io.tidemark.transfer;
 
+import java.util.function.Consumer;
+import java.io.IOException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.status.TableList;
 import io.tidemark.api.status.WriterList;
@@ -125,12 +127,12 @@ public record TableSpec(
   }
 
   /** Gives an empty table these restrictions, where it has none of its own in their place. */
-  public void restrict(Origins table, List<Restriction> own) {
+  public void restrict(Origins table, List<Restriction> own, Consumer<String> progress) throws IOException {
     List<Restriction> lacked =
         restrictions.stream().filter(each -> own.stream().noneMatch(each::hasTargetOf)).toList();
     if (!lacked.isEmpty()) {
       // The former cluster could not have had them without it.
-      Seeding.inherit(table, List.of(Features.RELEASE_5));
+      Seeding.inherit(table, List.of(Features.RELEASE_5), progress);
       Ticket.once(
           table,
           Call.post(WriterList.RESTRICTIONS_PATH + "/copy")

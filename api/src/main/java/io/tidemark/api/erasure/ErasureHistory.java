@@ -1,5 +1,6 @@
 package io.tidemark.api.erasure;
 
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.Features;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     later. That position has the empty name. Release 0.2.0 noted none
  * @param epochs in a backup, those that led to the list's position. Earlier releases noted none
  * @param followedEpochs in a standby's backup, the same for the log that it follows
+ * @param restored in a restored table's backup, the state that it was restored from, whose rows
+ *     reflect the erasures at position 0. Releases before 0.5.1 noted none
  */
 public record ErasureHistory(
     long since,
@@ -37,7 +40,8 @@ public record ErasureHistory(
     Map<String, Long> offsets,
     Withheld withheld,
     List<Epoch> epochs,
-    List<Epoch> followedEpochs) {
+    List<Epoch> followedEpochs,
+    @Nullable HeldState restored) {
   private static final Comparator<ErasureEvent> ORDER =
       Comparator.comparingLong(ErasureEvent::through);
 
@@ -47,6 +51,11 @@ public record ErasureHistory(
     offsets = Map.copyOf(offsets);
     epochs = List.copyOf(epochs);
     followedEpochs = List.copyOf(followedEpochs);
+  }
+
+  /** Of a table that was not restored. */
+  public ErasureHistory(long since, List<ErasureEvent> events, List<ErasureWatch> watches, @Nullable ErasureEvent seeded, Map<String, Long> offsets, Withheld withheld, List<Epoch> epochs, List<Epoch> followedEpochs) {
+    this(since, events, watches, seeded, offsets, withheld, epochs, followedEpochs, null);
   }
 
   /** Of a list that knows nothing up to a position. */
@@ -91,18 +100,18 @@ public record ErasureHistory(
 
   public ErasureHistory withWatches(List<ErasureWatch> all) {
     return new ErasureHistory(
-        since, events, all, seeded, offsets, withheld, epochs, followedEpochs);
+        since, events, all, seeded, offsets, withheld, epochs, followedEpochs, restored);
   }
 
   public ErasureHistory with(Withheld other) {
     return new ErasureHistory(
-        since, events, watches, seeded, offsets, other, epochs, followedEpochs);
+        since, events, watches, seeded, offsets, other, epochs, followedEpochs, restored);
   }
 
   public ErasureHistory plus(List<ErasureEvent> later) {
     List<ErasureEvent> all = Stream.concat(events.stream(), later.stream()).toList();
     return new ErasureHistory(
-        since, all, watches, seeded, offsets, withheld, epochs, followedEpochs);
+        since, all, watches, seeded, offsets, withheld, epochs, followedEpochs, restored);
   }
 
   void encode(Encoder out) {
@@ -111,7 +120,7 @@ public record ErasureHistory(
     withheld.encode(out);
     new FieldWriter(out)
         .messages(1, epochs, Epoch::write)
-        .messages(2, followedEpochs, Epoch::write);
+        .messages(2, followedEpochs, Epoch::write).message(3, restored, HeldState::write);
   }
 
   /** Numbered fields follow what release 0.3.0 stored, up to the decoder's end. */
@@ -131,6 +140,6 @@ public record ErasureHistory(
         offsets,
         withheld,
         fields.messages(1, Epoch::read),
-        fields.messages(2, Epoch::read));
+        fields.messages(2, Epoch::read), fields.optionalMessage(3, HeldState::read));
   }
 }

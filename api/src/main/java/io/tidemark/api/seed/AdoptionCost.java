@@ -1,5 +1,7 @@
 package io.tidemark.api.seed;
 
+import io.tidemark.core.EpochHistory;
+import java.util.Objects;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param groups the largest first
  * @param completeInMs how much longer running subscribers may take to be heard from
  * @param sparesUnheard whether an adoption can let each subscriber keep what the backup lacked,
- *     even one that is away or loading. Origins of release 0.4.1 cannot, and leave this null
+ *     even one that is away or loading. One of release 0.4.1 would not, so {@code release-5} must
+ *     have shut those out. Origins of that release leave this null
+ * @param erasures the latest that a subscriber has applied, for each group that has any
  */
 public record AdoptionCost(
     UUID logId,
@@ -25,10 +29,15 @@ public record AdoptionCost(
     @Nullable Furthest furthest,
     List<Group> groups,
     long completeInMs,
-    @Nullable Boolean sparesUnheard) {
+    @Nullable Boolean sparesUnheard,
+    List<Erasure> erasures) {
+  public AdoptionCost {
+    erasures = Objects.requireNonNullElse(erasures, List.of()); // Before release 0.5.1.
+  }
+
   /** Why there is no adoption without {@code --give-up} unless {@link #sparesUnheard}. */
   public static final String CANNOT_SPARE =
-      "nothing was done: while an origin runs release 0.4.1, or is not heard from, an adoption could take changes from subscribers that are away or loading. Upgrade or start it. To give up whatever they have, add --give-up (give_up=true over HTTP)";
+      "nothing was done: until the feature release-5 is enabled, an adoption could take changes from subscribers of release 0.4.1 that are away or loading. `tidemark status` says what it waits for. To give up whatever they have, add --give-up (give_up=true over HTTP)";
 
   /** Whether any has, or may have, a change or a build that this log was not seeded with. */
   public boolean givesUpData() {
@@ -42,6 +51,13 @@ public record AdoptionCost(
    */
   public record Furthest(
       String name, String http, long version, long position, @Nullable Long stalenessMs) {}
+
+  /**
+   * The end of a batch with an erase or unerase.
+   *
+   * @param history that of the subscriber which has applied it
+   */
+  public record Erasure(String subscriber, UUID logId, long position, EpochHistory history) {}
 
   /**
    * Subscribers of one history and one version, whose positions can be compared.

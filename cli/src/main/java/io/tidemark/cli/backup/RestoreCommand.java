@@ -1,5 +1,8 @@
 package io.tidemark.cli.backup;
 
+import java.util.Objects;
+import java.util.Collection;
+import io.tidemark.transfer.backup.Survivors;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.status.Drops;
 import io.tidemark.cli.StorePaths;
@@ -72,6 +75,12 @@ public final class RestoreCommand extends TablesAction {
   boolean forgetErasures;
 
   @Option(
+      names = "--no-subscribers",
+      description =
+          "Do not wait to hear whether the former cluster's subscribers know of later erasures, as none uses these origins.")
+  boolean noSubscribers;
+
+  @Option(
       names = "--as",
       paramLabel = "NAME",
       description = "Restore one table under another name.")
@@ -83,7 +92,7 @@ public final class RestoreCommand extends TablesAction {
   boolean onlyErasures;
 
   /** One table's backup, which has passed every check. */
-  private record Source(BackupFolder.Checked checked, Restoration plan) {}
+  private record Source(BackupFolder.Checked checked, Restoration plan, List<GivenErasures> given) {}
 
   @Override
   public Integer call() throws IOException {
@@ -96,7 +105,9 @@ public final class RestoreCommand extends TablesAction {
     } else if (set != null) {
       return restoreSet(set);
     }
-    Result done = restore(check(from, cluster.tables().isEmpty() ? null : cluster.table()));
+    Source source = check(from, cluster.tables().isEmpty() ? null : cluster.table());
+    prepare(List.of(source));
+    Result done = restore(source);
     return result(done.forPrograms(), done.forPeople());
   }
 
@@ -141,10 +152,11 @@ public final class RestoreCommand extends TablesAction {
         listOfUnused(set.get(table)).ifPresent(list -> lists.put(table, list));
       }
     }
-    if (cluster.tables().isEmpty()) {
-      restoreDrops(BackupSet.dropsIn(from));
-      restoreDrops(since);
+    // With another name, the table is a copy, and this cluster may not be the former one's heir.
+    for (Drops drops : as == null ? List.of(BackupSet.dropsIn(from), since) : List.<Drops>of()) {
+      restoreDrops(cluster.tables().isEmpty() ? drops : without(drops, tables, sources.values()));
     }
+    prepare(tables.stream().filter(sources::containsKey).map(sources::get).toList());
     return forEach(
         tables,
         table -> {
@@ -159,6 +171,28 @@ public final class RestoreCommand extends TablesAction {
           return new Result(
               Map.of("unused", true), "It had no version, so there are no rows to restore.");
         });
+  }
+
+  /** Creates all the tables first, so that their subscribers are awaited only once. */
+  private void prepare(List<Source> sources) throws IOException {
+    if (dryRun) {
+      return;
+    }
+    for (Source source : sources) {
+      createIfMissing(source.checked.backup().spec(), /* awaitRestore= */ true);
+    }
+    for (Source source : forgetErasures ? List.<Source>of() : sources) {
+      Backup backup = source.checked.backup();
+      try (Origins origins = cluster.connect(target(backup.spec()))) {
+        // A table that has begun cannot take another list.
+        if (Seeding.formerLog(origins).isEmpty() && !Seeding.isInUse(origins, backup.spec())) {
+          Survivors.requireErasures(
+              noSubscribers ? Survivors.heard(origins) : Survivors.all(origins, this::progress),
+              backup,
+              source.given);
+        }
+      }
+    }
   }
 
   private List<TableName> undropped(BackupSet set, Drops since) throws IOException {
@@ -198,8 +232,17 @@ public final class RestoreCommand extends TablesAction {
             .formatted(table));
   }
 
+  /** To name a table is to undo its drop. */
+  private static Drops without(Drops drops, List<TableName> named, Collection<Source> sources) {
+    List<UUID> logs = sources.stream().map(source -> source.checked.backup().logId()).toList();
+    return new Drops(
+        drops.logs().stream().filter(log -> !logs.contains(log)).toList(),
+        drops.names().stream().filter(name -> !named.contains(new TableName(name))).toList(),
+        drops.features());
+  }
+
   private void restoreDrops(Drops drops) throws IOException {
-    if (dryRun || drops.equals(Drops.NONE)) {
+    if (dryRun || (drops.logs().isEmpty() && drops.names().isEmpty())) {
       return;
     }
     try (Origins origins = cluster.connectToCluster()) {
@@ -247,8 +290,35 @@ public final class RestoreCommand extends TablesAction {
           "%s is a backup of the table %s, not of %s. To restore it under that name, give --as %s in place of --table"
               .formatted(dir, table, wanted, wanted));
     }
-    GivenErasures given = given(table, dir, checked.backup().logId());
-    return new Source(checked, Restoration.of(checked, given, forgetErasures));
+    var lists = new ArrayList<@Nullable GivenErasures>();
+    GivenErasures ofCopy = givenOfCopy(dir, checked.backup());
+    if (ofCopy != null) {
+      lists.add(ofCopy);
+    }
+    if (ofCopy == null || isInErasures(new TableName(table))) {
+      lists.add(given(table, dir, checked.backup().logId()));
+    }
+    return new Source(
+        checked,
+        lists.stream()
+            .map(list -> Restoration.of(checked, list, forgetErasures))
+            .reduce((one, other) -> one.plus(other, table, forgetErasures))
+            .orElseThrow(),
+        lists.stream().filter(Objects::nonNull).toList());
+  }
+
+  /** The erasures of the table that {@code --as} names, if that was restored from this log before. */
+  private @Nullable GivenErasures givenOfCopy(Path own, Backup backup) throws IOException {
+    if (as == null || as.value().equals(backup.spec().name()) || !isInErasures(as)) {
+      return null;
+    }
+    GivenErasures given = given(as.value(), own, backup.logId());
+    return given != null && given.isKin() && given.list() != null ? given : null;
+  }
+
+  private boolean isInErasures(TableName table) throws IOException {
+    return erasures != null
+        && BackupSet.in(erasures).filter(set -> set.names().contains(table)).isPresent();
   }
 
   private @Nullable GivenErasures given(String table, Path own, @Nullable UUID logId)
@@ -283,7 +353,7 @@ public final class RestoreCommand extends TablesAction {
       }
     }
     try (Origins origins = cluster.connect(name)) {
-      table.restrict(origins, found == null ? List.of() : found.restrictions());
+      table.restrict(origins, found == null ? List.of() : found.restrictions(), this::progress);
     }
     table.restrictions().forEach(each -> progress("as in the backup, " + each.describe()));
     if (table.placed() != null) {
@@ -296,7 +366,7 @@ public final class RestoreCommand extends TablesAction {
     try (Origins origins = cluster.connectToCluster();
         Origins table = cluster.connect(name)) {
       // The former cluster could not have placed it without it.
-      Seeding.inherit(table, List.of(Features.RELEASE_5));
+      Seeding.inherit(table, List.of(Features.RELEASE_5), this::progress);
       TableSpec.place(
           origins, name, () -> progress("as in the backup, table servers are to hold " + name));
     } catch (RefusedException e) {
@@ -339,7 +409,6 @@ public final class RestoreCommand extends TablesAction {
     if (dryRun) {
       return new Result(fields, "The backup is whole, " + summary);
     }
-    createIfMissing(backup.spec(), /* awaitRestore= */ true);
     TableName name = target(backup.spec());
     try (Origins origins = cluster.connect(name)) {
       List<TableFile> table = List.of(TableFile.of(checked.rows(), null));

@@ -1,5 +1,6 @@
 package io.tidemark.cli.fleet;
 
+import io.tidemark.transfer.backup.Survivors;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
@@ -50,7 +51,7 @@ public final class AdoptCommand extends TablesAction {
 
   private Result adopt(TableName table) throws IOException {
     try (Origins origins = cluster.connect(table)) {
-      AdoptionCost cost = count(origins);
+      AdoptionCost cost = Survivors.all(origins, this::progress);
       if (dryRun) {
         return new Result(
             cost, words(cost).stream().map(Text::printable).collect(Collectors.joining("\n")));
@@ -68,26 +69,6 @@ public final class AdoptCommand extends TablesAction {
           giveUp || answer.path("subscribers").asInt() > 0
               ? "Adoption is open, and closes by itself."
               : "No adoption was opened. Run this again when any that are away have returned.");
-    }
-  }
-
-  /** Origins that have just begun to serve a table have not heard from all of its hosts. */
-  private AdoptionCost count(Origins origins) throws IOException {
-    while (true) {
-      var cost = Replies.as(AdoptionCost.class, Replies.tree(origins.call(Call.get("/v1/adopt"))));
-      long millis = cost.completeInMs();
-      if (millis == 0) {
-        return cost;
-      }
-      progress(
-          "Waiting %d s for the subscribers to find this table."
-              .formatted(Math.ceilDiv(millis, 1000)));
-      try {
-        Thread.sleep(millis);
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
-      }
     }
   }
 

@@ -100,6 +100,11 @@ public final class CursorBook {
     return position;
   }
 
+  /** See {@link Cursors#lastErasure}. */
+  public @Nullable Long lastErasure() {
+    return lastErasure;
+  }
+
   public Cursors.@Nullable Source source(String name) {
     return sources.get(name);
   }

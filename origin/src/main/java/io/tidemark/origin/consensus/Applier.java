@@ -81,6 +81,8 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private volatile long heldSeconds;
   private volatile boolean following;
   private volatile boolean takenOver;
+  private volatile boolean mayHoldTime;
+  private volatile long recoveredMillis;
   private volatile boolean hasDeadlines;
   private volatile LedgerRoom taken = LedgerRoom.NONE;
   private volatile Summary summary = new Summary(-1, null, 0, 0, 0, List.of(), List.of());
@@ -188,6 +190,8 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     following = ledger.isFollowing();
     takenOver = ledger.hasTakenOver();
     heldSeconds = ledger.heldSeconds();
+    mayHoldTime = ledger.mayHoldTime();
+    recoveredMillis = ledger.recoveredMillis();
     hasDeadlines = ledger.hasDeadlines();
     taken = ledger.taken();
     summary =
@@ -355,6 +359,14 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
 
   boolean hasDeadlines() {
     return hasDeadlines;
+  }
+
+  long recoveredMillis() {
+    return recoveredMillis;
+  }
+
+  boolean mayHoldTime() {
+    return mayHoldTime;
   }
 
   boolean has(String feature) {

@@ -195,16 +195,16 @@ public final class Consensus {
   }
 
   /** Whether it is a step of a restore or a takeover. */
-  private static boolean mayHoldTime(Proposal proposal) {
+  private static boolean beginsHold(Proposal proposal) {
     return switch (proposal) {
-      case Proposal.Ticketed order -> mayHoldTime(order.proposal());
+      case Proposal.Ticketed order -> beginsHold(order.proposal());
       case Proposal.StartRestore start -> !start.id().equals(Copy.SEED);
       case Proposal.Retire retire -> retire.source().equals(Copy.SOURCE);
       default -> false;
     };
   }
 
-  /** Says how to tell whether every voter knows {@link Proposal.AllowHeldTime}. */
+  /** Says how to tell whether the voters know {@link Proposal.AllowHeldTime}. */
   public void holdsTimeWhile(BooleanSupplier test) {
     votersHoldTime = test;
   }
@@ -225,7 +225,11 @@ public final class Consensus {
           .endsOfTickets(group.clock.outageMillis())
           .forEach(end -> proposer.submit(new Proposal.Command(end)));
     }
-    if (mayHoldTime(proposal)
+    Outcome.Refused takenOver = refusalAfterTakeover(proposal);
+    if (takenOver != null) {
+      return CompletableFuture.completedFuture(takenOver);
+    }
+    if (beginsHold(proposal)
         && !applier.has(Features.RELEASE_5)
         && votersHoldTime.getAsBoolean()) {
       proposer.submit(new Proposal.AllowHeldTime());
@@ -239,6 +243,23 @@ public final class Consensus {
     return limits.equals(RateLimits.NONE) || (!applier.isBusy() && applier.isSpent(save.claim()))
         ? queues.submit(save)
         : caps.submit(save, limits, queues::submit);
+  }
+
+  /**
+   * For a followed table's commit, which the ledger judges only under {@code release-5-1}, and for
+   * a proof that would make a table in use wait for its follower again.
+   */
+  private Outcome.@Nullable Refused refusalAfterTakeover(Proposal proposal) {
+    if (!applier.hasTakenOver() || !isLeader()) {
+      return null;
+    }
+    return switch (proposal) {
+      case Proposal.Command command when control.commitsCopy(command.bytes()) ->
+          applier.standby().refusalToCopy();
+      case Proposal.Proof proof when proof.feed().equals(Copy.SOURCE) ->
+          applier.standby().refusalToResume();
+      default -> null;
+    };
   }
 
   /**
@@ -515,6 +536,22 @@ public final class Consensus {
     return applier.heldSeconds() != 0;
   }
 
+  /** Whether the ledger goes by the rules of {@code release-5} for that, enabled or not. */
+  public boolean mayHoldTime() {
+    return applier.mayHoldTime();
+  }
+
+  /** Whether the log has a restore or a takeover from less than this long ago. */
+  public boolean hasRecoveredWithin(Duration span) {
+    long millis = applier.recoveredMillis();
+    return millis != 0 && unixMillis() - millis < span.toMillis();
+  }
+
+  /** Whether a write that came this long ago would still wait for a follower. */
+  public boolean awaitsFollower(Duration since) {
+    return applier.isCopyBehind(env.clock().nanos() - since.toNanos());
+  }
+
   /** The number of a writer's last write that was applied here; 0 if there is none. */
   public long lastSeq(String writer) {
     return applier.lastSeq(writer);
@@ -553,6 +590,11 @@ public final class Consensus {
   /** It may wait for a large entry. */
   public StandbyState standby() {
     return applier.standby();
+  }
+
+  /** How far it has copied a followed log; -1 if it has followed none. */
+  public long copied() {
+    return applier.offset(Copy.SOURCE);
   }
 
   public Proofs proofs() {

@@ -1,5 +1,8 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.Point;
+import java.util.regex.Matcher;
+import io.tidemark.api.write.Copy;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
@@ -45,14 +48,16 @@ public final class Adoption {
 
   private Adoption() {}
 
-  public static AdoptionCost cost(
-      Survey survey, UUID logId, @Nullable RestorePoint sown, boolean spares) {
-    HeldState seed = restored(sown);
+  /**
+   * @param seed what this table has of a former log
+   */
+  public static AdoptionCost cost(Survey survey, UUID logId, HeldState seed, boolean spares) {
     List<Report> waiting =
         survey.heard(Role.SUBSCRIBER).stream()
             .filter(report -> Audience.awaitsAdoption(report.health(), logId))
             .toList();
-    List<Group> groups = groups(waiting);
+    List<List<Report>> alike = alike(waiting);
+    List<Group> groups = groups(alike);
     List<HeldState> held =
         waiting.stream().map(Report::health).filter(Adoption::hasTable).map(HeldState::of).toList();
     return new AdoptionCost(
@@ -63,7 +68,8 @@ public final class Adoption {
         choose(groups),
         groups,
         Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()),
-        spares);
+        spares,
+        alike.stream().flatMap(Adoption::lastErasure).toList());
   }
 
   /** The most changes that any of them has and the backup lacks; null if that cannot be told. */
@@ -74,37 +80,86 @@ public final class Adoption {
         : beyond.stream().mapToLong(OptionalLong::getAsLong).max().orElse(0);
   }
 
-  private static HeldState restored(@Nullable RestorePoint sown) {
-    RestorePoint seed = RestorePoint.ofRestore(sown);
-    return seed == null
-        ? HeldState.NONE
-        : new HeldState(
-            seed.formerLog(),
-            EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition()),
-            seed.formerVersion(),
-            seed.formerPosition(),
-            seed.formerHistory());
+  /**
+   * What a table has of a former log: its backup, or all that it has copied as a standby.
+   *
+   * @param copied how far it has copied that log, if it is or was a standby
+   */
+  public static HeldState taken(@Nullable RestorePoint seed, long copied, VersionHistory versions) {
+    if (seed == null) {
+      return HeldState.NONE;
+    } else if (RestorePoint.ofRestore(seed) != null) {
+      return new HeldState(
+          seed.formerLog(),
+          EpochHistory.ofChange(seed.formerEpochs(), seed.formerPosition()),
+          seed.formerVersion(),
+          seed.formerPosition(),
+          seed.formerHistory());
+    }
+    EpochHistory changes = EpochHistory.ofChange(seed.formerEpochs(), copied);
+    // The id of a copied table names its version and its commit in the followed cluster.
+    return versions.all().reversed().stream()
+        .filter(version -> !version.status().stopped())
+        .map(version -> Copy.VERSION_ID.matcher(version.terms().id()))
+        .filter(Matcher::matches)
+        .findFirst()
+        .filter(id -> id.group(2) != null && id.group(2).contains("-"))
+        .map(id ->
+            new HeldState(
+                seed.formerLog(),
+                changes,
+                Long.parseLong(id.group(1)),
+                copied,
+                through(changes, Point.parse(id.group(2)), copied)))
+        .orElse(HeldState.NONE);
+  }
+
+  /** The history of some changes, carried on to a commit that may have come after them. */
+  private static EpochHistory through(EpochHistory changes, Point commit, long position) {
+    if (commit.index() < changes.index()) {
+      return changes;
+    }
+    return commit.epoch() == changes.head().epoch()
+        ? changes.reaching(commit.index(), position)
+        : changes.begin(new Epoch(commit.epoch(), commit.index(), position));
+  }
+
+  private static Stream<AdoptionCost.Erasure> lastErasure(List<Report> alike) {
+    Report last = Collections.max(alike, comparingLong(report -> report.health().lastErasure()));
+    Health health = last.health();
+    return health.lastErasure() == Health.NONE
+        ? Stream.empty()
+        : Stream.of(
+            new AdoptionCost.Erasure(
+                last.node().name(), Kind.of(last).log, health.lastErasure(), health.history()));
   }
 
   private static boolean hasTable(Health health) {
     return health.logId() != null && health.position() >= 0;
   }
 
-  private static List<Group> groups(List<Report> waiting) {
-    var groups = new ArrayList<Group>();
-    waiting.stream()
+  /** Those of each kind and history. */
+  private static List<List<Report>> alike(List<Report> waiting) {
+    return waiting.stream()
         .filter(report -> hasTable(report.health()))
         .collect(Collectors.groupingBy(Kind::of))
-        .forEach((kind, alike) ->
-            histories(alike)
-                .forEach(one ->
-                    groups.add(
-                        new Group(kind.log, one.size(), kind.unfit, kind.sliced, furthest(one)))));
-    groups.sort(
-        comparingInt(Group::subscribers)
-            .reversed()
-            .thenComparing(group -> group.furthest().name()));
-    return groups;
+        .values()
+        .stream()
+        .flatMap(kind -> histories(kind).stream())
+        .toList();
+  }
+
+  private static List<Group> groups(List<List<Report>> alike) {
+    return alike.stream()
+        .map(one -> {
+          Kind kind = Kind.of(one.getFirst());
+          return new Group(kind.log, one.size(), kind.unfit, kind.sliced, furthest(one));
+        })
+        .sorted(
+            comparingInt(Group::subscribers)
+                .reversed()
+                .thenComparing(group -> group.furthest().name()))
+        .toList();
   }
 
   /** Each report goes with the furthest one whose history it has not parted from. */
@@ -125,9 +180,11 @@ public final class Adoption {
   /**
    * The command that opens adoption for the histories that were heard of, and the one restored
    * from.
+   *
+   * @param taken what a subscriber must have nothing beyond; null if the operator gives that up
    */
   public static Command open(
-      AdoptionCost cost, Survey survey, @Nullable RestorePoint restored, boolean giveUp) {
+      AdoptionCost cost, Survey survey, @Nullable RestorePoint restored, @Nullable HeldState taken) {
     Stream<Epoch> epochs =
         Stream.concat(
             survey.sightings().values().stream()
@@ -141,7 +198,7 @@ public final class Adoption {
             .distinct()
             .toList(),
         epochs.map(Epoch::id).distinct().toList(),
-        giveUp ? null : restored(restored));
+        taken);
   }
 
   private static long staleness(Report report) {

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import java.util.List;
 import io.tidemark.origin.control.ControlState.Answer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +35,15 @@ public final class CommandSender {
               return answer.head();
             },
             executor);
+  }
+
+  /** Proposes each once the one before it has taken effect. */
+  public CompletableFuture<?> proposeInOrder(List<Command> commands) {
+    CompletableFuture<?> done = CompletableFuture.completedFuture(null);
+    for (Command command : commands) {
+      done = done.thenCompose(_ -> propose(command));
+    }
+    return done;
   }
 
   /** A sender whose commands are refused once the ticket has ended; this one if there is none. */

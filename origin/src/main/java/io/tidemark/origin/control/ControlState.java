@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
@@ -260,10 +261,19 @@ public final class ControlState implements ReplicatedState {
 
   @Override
   public boolean takesCut(byte[] command) {
+    return unticketed(command) instanceof Command.TakeHold hold && hold.kind() == Hold.Kind.CUT;
+  }
+
+  @Override
+  public boolean commitsCopy(byte[] command) {
+    return unticketed(command) instanceof Command.Commit(var _, Premises premises)
+        && premises != null
+        && premises.followed() != null;
+  }
+
+  private static Command unticketed(byte[] command) {
     Command read = Command.fromBytes(command);
-    return (read instanceof Command.Ticketed order ? order.command() : read)
-            instanceof Command.TakeHold hold
-        && hold.kind() == Hold.Kind.CUT;
+    return read instanceof Command.Ticketed order ? order.command() : read;
   }
 
   @Override

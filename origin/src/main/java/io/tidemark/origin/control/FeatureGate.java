@@ -1,5 +1,8 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.fleet.NodeInfo;
+import java.util.function.Predicate;
+import io.tidemark.core.Majority;
 import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -34,14 +37,30 @@ public final class FeatureGate {
 
   private static final int MAX_NAMED = 5;
 
+  private static final String NO_DOWNGRADE =
+      ". The origins have used it since a restore or a takeover, so none can be downgraded to 0.4.1";
+
+  /**
+   * One that holds or may get parts of the table. It sends no reports.
+   *
+   * @param build null if this origin has never heard it
+   */
+  public record TableServer(String name, @Nullable NodeInfo build, Duration silence) {
+    boolean holdsBack(String feature) {
+      return silence.compareTo(HEARD_WITHIN) < 0 && (build == null || !build.features().contains(feature));
+    }
+  }
+
   private final ControlState state;
   private final Supplier<Survey> surveys;
   private final Supplier<Collection<String>> voters;
   private final Function<String, @Nullable OriginHealth> standings;
   private volatile Supplier<Stream<FeatureGate>> others = Stream::empty;
-  private volatile List<String> ofPrimary = List.of();
+  private volatile Supplier<List<TableServer>> servers = List::of;
   private volatile BooleanSupplier follows = () -> false;
   private volatile BooleanSupplier unused = () -> false;
+  private volatile BooleanSupplier timeIsHeld = () -> false;
+  private volatile Predicate<Duration> recoveredWithin = _ -> false;
   private volatile @Nullable Long followedNanos;
 
   /**
@@ -63,6 +82,15 @@ public final class FeatureGate {
     others = gates;
   }
 
+  /** Names the table's servers at any moment. */
+  public void countAlso(Supplier<List<TableServer>> tableServers) {
+    servers = tableServers;
+  }
+
+  public List<TableServer> tableServers() {
+    return servers.get();
+  }
+
   /**
    * Says how to tell whether the table is a standby or is being restored, so that another cluster's
    * nodes may come.
@@ -76,22 +104,61 @@ public final class FeatureGate {
     unused = test;
   }
 
-  /** Takes a follower's word of the features that its primary has enabled. */
-  public void hearOfPrimary(List<String> enabled) {
-    ofPrimary = enabled.stream().filter(waiting()::containsKey).toList();
+  /** Says how to tell of a recent restore or takeover, which may be from before this process. */
+  public void asksOfRecovery(Predicate<Duration> wasWithin) {
+    recoveredWithin = wasWithin;
   }
 
-  /** Enables those of them that no known node lacks, for a restore that cannot wait. */
-  public List<Command> inherited() {
-    return ofPrimary.stream()
-        .filter(feature -> lacking(feature).isEmpty())
-        .<Command>map(Command.EnableFeature::new)
-        .toList();
+  /** Says how to tell whether the ledger may hold its time, which release 0.4.1 cannot. */
+  public void mayHoldTimeWhile(BooleanSupplier test) {
+    timeIsHeld = test;
   }
 
-  /** Whether this origin has heard of any, which the leader may not have. */
-  public boolean hasHeardOfPrimary() {
-    return !ofPrimary.isEmpty();
+  /**
+   * What gives this table the features of the cluster whose rows it is to take, to be proposed in
+   * order. Only a node that is known to lack one holds that up: to wait for a silent origin would
+   * stop a recovery that a majority can do. Nor do the hosts of a table with no version, as they
+   * wait for the very rows.
+   *
+   * @throws NotAllowedException with {@code feature_disabled} if a node lacks one, and with {@code
+   *     unavailable} if this origin cannot tell yet
+   */
+  public List<Command> inherit(List<String> features) {
+    List<String> needed =
+        features.stream().filter(feature -> !state.features().contains(feature)).toList();
+    for (String feature : needed.stream().filter(each -> !isSettled(each)).toList()) {
+      List<String> older = knownToLack(feature, gate -> gate.state.hasVersions());
+      if (!older.isEmpty()) {
+        throw new NotAllowedException(
+            "feature_disabled",
+            "the feature %s is not enabled: %s".formatted(feature, describeUpgrade(older)));
+      } else if (!knowsWhoHas(feature)) {
+        throw new NotAllowedException(
+            "unavailable", "this origin has yet to hear which nodes have the feature " + feature);
+      }
+    }
+    return needed.stream().<Command>map(Command.EnableFeature::new).toList();
+  }
+
+  /** Whether a majority of the voters has it, and any other node has had the time to object. */
+  private boolean knowsWhoHas(String feature) {
+    return hasListened(Sighting.SILENCE)
+        ? mostHave(feature)
+        : lacking(feature).isEmpty() && all().noneMatch(gate -> gate.state.hasVersions());
+  }
+
+  private boolean mostHave(String feature) {
+    return voters.get().size() - votersLacking(feature).size() >= Majority.of(voters.get().size());
+  }
+
+  /** Whether a majority of the voters has it, and none of the others is known to lack it. */
+  public boolean suitsVoters(String feature) {
+    return mostHave(feature) && votersLacking(feature).stream().map(standings).allMatch(Objects::isNull);
+  }
+
+  /** Whether the table has no version, and waits for that of a backup or of a primary. */
+  public boolean awaitsRows() {
+    return follows.getAsBoolean() && !state.hasVersions();
   }
 
   /** Those nodes take a while to move after a takeover. */
@@ -101,12 +168,11 @@ public final class FeatureGate {
       followedNanos = now;
     }
     Long last = followedNanos;
-    return last != null && now - last < HEARD_WITHIN.toNanos();
+    return (last != null && now - last < HEARD_WITHIN.toNanos()) || recoveredWithin.test(HEARD_WITHIN);
   }
 
-  private boolean awaitsPrimary(String feature) {
-    return all().anyMatch(FeatureGate::mayInheritNodes)
-        && all().noneMatch(gate -> gate.ofPrimary.contains(feature));
+  private boolean awaitsPrimary() {
+    return all().anyMatch(FeatureGate::mayInheritNodes);
   }
 
   private Stream<FeatureGate> all() {
@@ -130,50 +196,70 @@ public final class FeatureGate {
   public Map<String, String> waiting() {
     var waiting = new TreeMap<String, String>();
     offered().forEach(feature -> waiting.put(feature, describeWait(feature)));
+    if (all().anyMatch(gate -> gate.timeIsHeld.getAsBoolean())) {
+      waiting.computeIfPresent(Features.RELEASE_5, (_, why) -> why + NO_DOWNGRADE);
+    }
     return waiting;
   }
 
   /** A few of the nodes that hold a feature back, and that have reported without it. */
   public List<String> lackedBy(String feature) {
+    return knownToLack(feature, _ -> true).stream().limit(MAX_NAMED).toList();
+  }
+
+  private List<String> knownToLack(String feature, Predicate<FeatureGate> countsHosts) {
     return all()
-        .flatMap(gate -> gate.lackingHere(feature).stream().filter(gate::hasHeard))
+        .flatMap(gate -> gate.knownToLackHere(feature, countsHosts.test(gate)))
         .distinct()
-        .limit(MAX_NAMED)
         .toList();
   }
 
-  private boolean hasHeard(String node) {
-    return voters.get().contains(node)
-        ? standings.apply(node) != null
-        : surveys.get().sightings().containsKey(node);
+  private Stream<String> knownToLackHere(String feature, boolean countsHosts) {
+    Map<String, Sighting> sightings = surveys.get().sightings();
+    Collection<String> origins = voters.get();
+    Stream<String> older =
+        tableServers().stream()
+            .filter(server -> server.build != null && server.holdsBack(feature))
+            .map(TableServer::name);
+    return Stream.concat(lackingHere(feature).stream()
+        .filter(node -> {
+          Sighting last = sightings.get(node);
+          return origins.contains(node)
+              ? standings.apply(node) != null
+              : last != null && (countsHosts || last.report().node().role() != Role.SUBSCRIBER);
+        }), older);
   }
 
-  /** What the leader is to propose now. */
+  /** What the leader is to propose now, in order. */
   public List<Command> due() {
     return offered().stream()
-        .filter(feature ->
-            isSettled(feature)
-                || (!awaitsPrimary(feature)
-                    && (unused.getAsBoolean() || (hasListened(Sighting.SILENCE) && !mayMissNodes()))
-                    && lacking(feature).isEmpty()))
+        .filter(feature -> isSettled(feature) || (!awaitsPrimary() && suitsAll(feature)))
         .<Command>map(Command.EnableFeature::new)
         .toList();
   }
 
+  /** A new cluster does not wait for a founder that has fallen silent. */
+  private boolean suitsAll(String feature) {
+    return unused.getAsBoolean()
+        ? lackedBy(feature).isEmpty() && knowsWhoHas(feature)
+        : hasListened(Sighting.SILENCE) && !mayMissNodes() && lacking(feature).isEmpty();
+  }
+
   /**
-   * A feature that a starting origin waits for before it is ready, so that a new table or cluster
-   * never begins by older rules. A new cluster waits only until its origins have heard each other.
+   * A feature that a starting origin waits for before it is ready, and a table before its first
+   * write, so that neither begins by older rules. A new cluster does not wait for an older node.
    */
   public Optional<String> imminent() {
-    boolean forming = unused.getAsBoolean() && !hasListened(Sighting.SILENCE);
     return Features.supported().stream()
         .filter(feature -> !state.features().contains(feature))
-        .filter(feature -> isSettled(feature) || (forming && !awaitsPrimary(feature)))
+        .filter(feature ->
+            isSettled(feature)
+                || (unused.getAsBoolean() && !awaitsPrimary() && lackedBy(feature).isEmpty()))
         .findFirst();
   }
 
   /** Whether no node that lacks it can be served in any case. */
-  private boolean isSettled(String feature) {
+  public boolean isSettled(String feature) {
     return Features.BASELINE.contains(feature)
         || all().anyMatch(gate -> gate.state.features().contains(feature));
   }
@@ -204,7 +290,7 @@ public final class FeatureGate {
   }
 
   /** The voters that are not known to have it. */
-  public List<String> votersLacking(String feature) {
+  private List<String> votersLacking(String feature) {
     var lacking = new ArrayList<String>();
     for (String voter : new TreeSet<>(voters.get())) {
       OriginHealth standing = standings.apply(voter);
@@ -244,13 +330,14 @@ public final class FeatureGate {
         lacking.add(name);
       }
     }
+    tableServers().stream().filter(server -> server.holdsBack(feature)).forEach(server -> lacking.add(server.name));
     return lacking;
   }
 
   private String describeWait(String feature) {
     if (isSettled(feature)) {
       return "it waits only for the leader";
-    } else if (awaitsPrimary(feature)) {
+    } else if (awaitsPrimary()) {
       return "it waits until `follow` finds it enabled in the followed cluster, or until ten minutes after a takeover or a restore";
     }
     List<String> lacking = lacking(feature);
@@ -259,6 +346,10 @@ public final class FeatureGate {
           ? "every node has it, so it will be within seconds"
           : "it waits until the leader has run for ten minutes, as a node that lacks it may be restarting";
     }
+    return describeUpgrade(lacking);
+  }
+
+  private static String describeUpgrade(List<String> lacking) {
     int named = Math.min(lacking.size(), MAX_NAMED);
     return "it waits for an upgrade of "
         + String.join(", ", lacking.subList(0, named))

@@ -120,6 +120,11 @@ final class HeldTime {
     return seconds;
   }
 
+  /** The Unix time of the last restore or takeover; 0 if none is noted. */
+  long beganMillis() {
+    return beganMillis;
+  }
+
   long after() {
     return after;
   }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import java.util.stream.Stream;
 import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -461,6 +462,11 @@ public final class Ledger {
   }
 
   private Outcome command(Proposal.Command command, UUID id) {
+    if (handover.isFenced()
+        && control.features().contains(Features.RELEASE_5_1)
+        && control.commitsCopy(command.bytes())) {
+      return Objects.requireNonNull(standby().refusalToCopy());
+    }
     long live = control.liveBuild();
     byte[] answer = control.apply(command.bytes(), context(id));
     if (sources.level().has(SENDER_HISTORY) && control.liveBuild() != live) {
@@ -677,6 +683,16 @@ public final class Ledger {
     return heldTime.seconds() == 0 ? 0 : Math.max(writeTime, datingMillis() / 1000);
   }
 
+  /** The Unix time of the last restore or takeover; 0 if none is noted. */
+  public long recoveredMillis() {
+    return heldTime.beganMillis();
+  }
+
+  /** Whether a restore or a takeover holds the time, which it may before {@code release-5}. */
+  public boolean mayHoldTime() {
+    return heldTime.isAllowed();
+  }
+
   /** Whether a source has set this tag to a timestamp's number. */
   public boolean hasTimestampNumbers(String tag) {
     return sources.timestamps().hasNumbers(tag);
@@ -708,12 +724,12 @@ public final class Ledger {
   }
 
   public StandbyState standby() {
-    return StandbyState.of(seed, sources, handover, control.versions());
+    return StandbyState.of(seed, sources, feeds, handover, control.versions());
   }
 
   /** Whether it has followed another log, and has been told to stop. */
   public boolean hasTakenOver() {
-    return sources.isRetired(Copy.SOURCE);
+    return sources.isRetired(Copy.SOURCE) || (!feeds.has(Copy.SOURCE) && standby().takenOver());
   }
 
   /** Whether it has copied another log, and has not taken over since. */
@@ -854,11 +870,19 @@ public final class Ledger {
         .message(10, cursorDeltas::write)
         .message(11, feeds::write);
     out.message(12, bookmarks::write).messages(13, erasings, Erasing::write);
-    out.message(14, handover::write).strings(Features.FIELD, control.features());
+    out.message(14, handover::write).strings(Features.FIELD, featuresInUse());
     out.message(16, epochs::write).message(17, refusals::write).bytes(18, control.snapshot());
     out.message(19, refusedRecords::write).uint(30, unixMillis).uint(31, writeTime);
     out.message(32, heldTime::write);
     activity.write(out, 60);
+  }
+
+  /** An origin that passed over the held time would date the next entries otherwise. */
+  private List<String> featuresInUse() {
+    List<String> enabled = control.features();
+    return mayHoldTime() && !enabled.contains(Features.RELEASE_5)
+        ? Stream.concat(enabled.stream(), Stream.of(Features.RELEASE_5)).toList()
+        : enabled;
   }
 
   private void read(FieldReader in, Decoder rings) {

@@ -98,6 +98,11 @@ public interface ReplicatedState {
     return false;
   }
 
+  /** Whether it publishes a followed cluster's table. Safe on any thread. */
+  default boolean commitsCopy(byte[] command) {
+    return false;
+  }
+
   default boolean hasVersions() {
     return false;
   }

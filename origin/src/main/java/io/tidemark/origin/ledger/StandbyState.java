@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What decides whether a table may still be overwritten, or dropped, as the cluster that it follows
- * says. Only leaders and routes go by it, and no entry's outcome does, so it needs no feature.
+ * says. Leaders and routes go by it. The ledger does only under {@code release-5-1}.
  *
- * @param takenOver whether the follower's source is retired, and nothing has been copied since
+ * @param takenOver whether the follower's source is retired, and nothing has been copied since. Release
+ *     0.4.1 copied into a table that was in use by then. Such a table has taken over too, and shows
+ *     it by having no feed for that source
  * @param shutOut whether, besides, no follower has started since
  * @param hasOwnData whether it has a write or a build that was not copied
  */
@@ -24,6 +26,7 @@ public record StandbyState(boolean takenOver, boolean shutOut, boolean hasOwnDat
   static StandbyState of(
       @Nullable RestorePoint seed,
       Sources sources,
+      Feeds feeds,
       Handover handover,
       List<ReplicatedState.Stamped> versions) {
     if (seed == null || !seed.id().equals(Copy.SEED)) {
@@ -39,7 +42,8 @@ public record StandbyState(boolean takenOver, boolean shutOut, boolean hasOwnDat
                 .anyMatch(each ->
                     each.build() == each.version()
                         && !Copy.VERSION_ID.matcher(each.id()).matches());
-    return new StandbyState(sources.isRetired(Copy.SOURCE), handover.isFenced(), hasOwnData);
+    boolean takenOver = sources.isRetired(Copy.SOURCE) || (hasOwnData && !feeds.has(Copy.SOURCE));
+    return new StandbyState(takenOver, handover.isFenced(), hasOwnData);
   }
 
   /** Why no follower can resume, or null. */

@@ -214,7 +214,10 @@ public final class Origin {
     proposer = new CommandSender(consensus::propose, loops.threads);
     features =
         new FeatureGate(state, watch::survey, () -> consensus.members().names(), peers::standing);
-    consensus.holdsTimeWhile(() -> features.votersLacking(Features.RELEASE_5).isEmpty());
+    consensus.holdsTimeWhile(() -> features.suitsVoters(Features.RELEASE_5));
+    features.mayHoldTimeWhile(consensus::mayHoldTime);
+    features.asksOfRecovery(consensus::hasRecoveredWithin);
+    features.countAlso(placedRows::builds);
     features.isUnusedWhile(() ->
         consensus.head() == 0
             && !state.hasVersions()
@@ -462,8 +465,7 @@ public final class Origin {
   }
 
   private CompletableFuture<?> enableFeatures() {
-    return CompletableFuture.allOf(
-        features.due().stream().map(proposer::propose).toArray(CompletableFuture<?>[]::new));
+    return proposer.proposeInOrder(features.due());
   }
 
   private CompletableFuture<?> enrol() {

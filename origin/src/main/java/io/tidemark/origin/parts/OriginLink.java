@@ -1,5 +1,6 @@
 package io.tidemark.origin.parts;
 
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
@@ -44,7 +45,7 @@ final class OriginLink implements Link.Receiver {
     this.bulk = bulk;
     heardNanos = loops.control().clock().nanos();
     link = loops.control().network().connect(address, Plane.ROWS, Priority.SERVER, this);
-    link.send(new ServerReply.Sent(0, new ServerReply.Hello(self)).toBytes());
+    link.send(new ServerReply.Sent(0, new ServerReply.Hello(self, NodeInfo.own(null))).toBytes());
   }
 
   /** An origin asks for a report every second at least. */

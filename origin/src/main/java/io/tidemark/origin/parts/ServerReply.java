@@ -1,5 +1,7 @@
 package io.tidemark.origin.parts;
 
+import io.tidemark.core.Features;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.Node;
 import io.tidemark.core.Shards;
 import io.tidemark.core.codec.FieldReader;
@@ -15,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a table server says to an origin. */
 public sealed interface ServerReply {
+  /** The field of a greeting that follows those of its node. */
+  int BUILD = 100;
+
+  /** That of a server which does not state its own. */
+  NodeInfo FIRST_BUILD = new NodeInfo("0.5.0", null, List.of(Features.TABLES, Features.STRICT_RULES, Features.RELEASE_5));
+
   /** The first on a link, and the only one that answers nothing. */
-  record Hello(Node server) implements ServerReply {}
+  record Hello(Node server, NodeInfo build) implements ServerReply {}
 
   record Done() implements ServerReply {}
 
@@ -66,7 +74,13 @@ public sealed interface ServerReply {
 
   private void write(FieldWriter out) {
     switch (this) {
-      case Hello m -> out.message(1, m.server::write);
+      case Hello m ->
+          out.message(
+              1,
+              to -> {
+                m.server.write(to);
+                to.message(BUILD, m.build::write);
+              });
       case Done _ -> out.message(2, _ -> {});
       case Failed m -> out.message(3, to -> to.string(1, m.reason));
       case Stands m ->
@@ -97,7 +111,7 @@ public sealed interface ServerReply {
 
   private static @Nullable ServerReply read(int kind, FieldReader in) {
     return switch (kind) {
-      case 1 -> new Hello(Node.read(in));
+      case 1 -> new Hello(Node.read(in), Objects.requireNonNullElse(in.optionalMessage(BUILD, NodeInfo::read), FIRST_BUILD));
       case 2 -> new Done();
       case 3 -> new Failed(in.string(1));
       case 4 -> new Stands(in.messages(1, PartStatus::read), in.string(2), in.bool(3));

@@ -1,5 +1,6 @@
 package io.tidemark.origin.placed;
 
+import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
@@ -127,6 +128,10 @@ public final class PlacedRows implements TableRows, RemoteRows {
   }
 
   /** How the servers stand, as this origin hears them. */
+  public List<FeatureGate.TableServer> builds() {
+    return servers.builds();
+  }
+
   public PlacementStatus standing() {
     return PlacementStatus.of(servers, state.control(), stored);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.origin.placed;
 
+import io.tidemark.origin.control.FeatureGate;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -36,6 +38,9 @@ final class Servers {
   /** By name, when each that has no link was last heard. */
   private final Map<String, Long> lostNanos = new ConcurrentHashMap<>();
 
+  /** By name, as each last stated it. */
+  private final Map<String, NodeInfo> builds = new ConcurrentHashMap<>();
+
   private final Map<ServerLink, Ask.Follow> told = new HashMap<>();
   private final long startedNanos;
   private ControlState.@Nullable Applied encoded;
@@ -60,9 +65,10 @@ final class Servers {
         var sent = ServerReply.Sent.fromBytes(frame);
         if (server != null) {
           server.onReply(sent);
-        } else if (sent.reply() instanceof ServerReply.Hello(Node node)
+        } else if (sent.reply() instanceof ServerReply.Hello(Node node, NodeInfo build)
             && node.role() == Role.TABLE_SERVER
             && link.peerMayBe(node)) {
+          builds.put(node.name(), build);
           server = greet(node, link);
         } else {
           throw new MalformedException(
@@ -136,6 +142,15 @@ final class Servers {
     lostNanos
         .keySet()
         .removeIf(name -> !now.nodes().containsKey(name) && !now.removed().contains(name));
+    builds.keySet().removeIf(name -> !links.containsKey(name) && !lostNanos.containsKey(name));
+  }
+
+  /** Each that has a link or a part. */
+  List<FeatureGate.TableServer> builds() {
+    return Stream.concat(links.keySet().stream(), placement().nodes().keySet().stream())
+        .distinct()
+        .map(name -> new FeatureGate.TableServer(name, builds.get(name), silence(name)))
+        .toList();
   }
 
   /** For how long this origin has not heard a server. Safe on any thread, as is all below. */

@@ -30,6 +30,7 @@ final class CounterWindows {
   private final long heldSeconds;
   private final RecentWrites recent;
   private final WindowOpeners openers;
+  private final WindowOpeners.Draft own = new WindowOpeners.Draft();
   private final long nowSeconds;
   private final boolean hostsReadMade;
 
@@ -96,6 +97,7 @@ final class CounterWindows {
         change.op() == Change.Op.INCREMENT
             ? inItsWindow(change, part, counters.getOrDefault(counter(change).name(), ABSENT))
             : change;
+    own.note(placed, part);
     follow(RowWrite.undated(placed), counters);
     return placed;
   }
@@ -106,7 +108,6 @@ final class CounterWindows {
     long ownEnd = counter.deadline();
     if (windowEnd <= Math.max(made, heldSeconds)) {
       Change opener = Made.opening(sent, made);
-      openers.note(opener, part);
       if (hostsReadMade || windowEnd <= heldSeconds) {
         return opener;
       }
@@ -116,7 +117,7 @@ final class CounterWindows {
     }
     Change increment = Made.at(sent, made);
     boolean overtaken =
-        ownEnd <= nowSeconds && ownEnd < windowEnd && openers.overtook(increment, part);
+        ownEnd <= nowSeconds && ownEnd < windowEnd && openers.overtook(increment, part, own);
     return overtaken ? new Change(Change.Op.INCREMENT, sent.key(), increment.tags(), 0) : increment;
   }
 

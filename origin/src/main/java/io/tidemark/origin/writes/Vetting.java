@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import java.util.function.Consumer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Write;
@@ -140,7 +141,7 @@ final class Vetting {
         return null;
       }
       long heldSeconds = heldSeconds();
-      Proposal.Save save = heldSeconds == 0 ? sent : noteSets(sent);
+      Proposal.Save save = heldSeconds == 0 ? sent : signed(sent);
       if (heldSeconds != 0 && isChecked(save)) {
         save =
             new CounterWindows(rows, heldSeconds, recent, openers, rows.time(), true).place(save);
@@ -171,10 +172,9 @@ final class Vetting {
   Check prepare(Proposal.Save sent, @Nullable WriteSurvey ahead) {
     long heldSeconds = heldSeconds();
     boolean held = heldSeconds != 0 && needsRows(sent);
-    Proposal.Save signed = heldSeconds != 0 ? noteSets(sent) : sent;
     return unlessTableFails(
         () -> {
-          Proposal.Save save = held ? inWindows(signed, heldSeconds) : sent;
+          Proposal.Save save = held ? inWindows(signed(sent), heldSeconds) : sent;
           TableView view = open(TableView::open);
           CheckedRows rows = view == null ? null : new ViewRows(view);
           try {
@@ -207,24 +207,27 @@ final class Vetting {
     if (applied.heldSeconds() != 0 && !closed) {
       loop.schedule(Duration.ofMinutes(1), this::forgetAfterHold);
     } else {
-      openers.forget();
+      openers.clear();
       watchesHold = false;
     }
   }
 
   /** Returns the write with its writer named as the log will have it. */
-  private Proposal.Save noteSets(Proposal.Save save) {
+  private Proposal.Save signed(Proposal.Save save) {
     openers.missed(recent.missedThrough());
-    List<Write> parts =
-        save.parts().stream()
-            .map(part -> applied.hasRelease5() ? part.by(save.writerOf(part)) : part)
-            .toList();
-    for (Write part : parts) {
-      part.changes().stream()
-          .filter(change -> change.op() != Change.Op.INCREMENT)
-          .forEach(change -> openers.note(change, part));
+    return !applied.hasRelease5()
+        ? save
+        : save.withParts(save.parts().stream().map(part -> part.by(save.writerOf(part))).toList());
+  }
+
+  /** Takes a write as it is proposed. The result is to hear whether it was saved as that. */
+  Consumer<Boolean> proposed(Proposal.Save save) {
+    if (heldSeconds() == 0) {
+      return _ -> {};
     }
-    return save.withParts(parts);
+    var draft = WindowOpeners.Draft.of(signed(save).parts());
+    openers.proposed(draft);
+    return saved -> openers.settle(draft, saved);
   }
 
   private Proposal.Save inWindows(Proposal.Save save, long heldSeconds) {
@@ -315,7 +318,7 @@ final class Vetting {
   /** Any thread. */
   void close() {
     closed = true;
-    openers.forget();
+    openers.clear();
   }
 
   /** Whether a write was just held back for want of a table. Any thread. */

@@ -1,5 +1,10 @@
 package io.tidemark.origin.writes;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.core.Batch;
@@ -36,6 +41,7 @@ final class WindowOpeners {
 
   private final Executor workers;
   private final Supplier<Iterator<Batch>> heldLog;
+  private final SequencedSet<Draft> proposed = new LinkedHashSet<>();
   private @Nullable Arena arena;
 
   /** Pairs of a counter's hash, or 0, and of its opener's time and sender. */
@@ -61,33 +67,56 @@ final class WindowOpeners {
     }
   }
 
-  /** Takes any change of a write that is about to be proposed. */
-  synchronized void note(Change change, Write write) {
-    note(change, write, OWN);
-  }
+  /** The windows that one write opens, if it is saved. For one thread at a time. */
+  static final class Draft {
+    private final Map<Long, Long> opened = new HashMap<>();
 
-  private void note(Change change, Write write, long own) {
-    boolean sets = change.op() != Change.Op.INCREMENT && change.op().setsTags();
-    for (TagCursor tag = change.tags().cursor(); (sets || Made.isOpener(change)) && tag.next(); ) {
-      if (!sets
-          || (tag.valueLength() > 0 && (change.ttl() != 0 || tag.deadline() != Deadlines.NEVER))) {
-        if (4 * count >= 3 * slots.byteSize() / (2 * Long.BYTES)) {
-          grow();
+    static Draft of(List<Write> writes) {
+      var draft = new Draft();
+      writes.forEach(write -> write.changes().forEach(change -> draft.note(change, write)));
+      return draft;
+    }
+
+    /** Takes its next change. */
+    void note(Change change, Write write) {
+      boolean sets = change.op() != Change.Op.INCREMENT && change.op().setsTags();
+      for (TagCursor tag = change.tags().cursor(); (sets || Made.isOpener(change)) && tag.next(); ) {
+        if (!sets
+            || (tag.valueLength() > 0 && (change.ttl() != 0 || tag.deadline() != Deadlines.NEVER))) {
+          opened.put(hash(change, tag), (sets ? SET : Made.of(change)) << Integer.SIZE | sender(write));
         }
-        put(
-            hash(change, tag),
-            (sets ? SET : Made.of(change)) << Integer.SIZE | sender(write) | own);
       }
     }
+  }
+
+  /** Counts a write that has been proposed, until it is {@link #settle}d. */
+  synchronized void proposed(Draft draft) {
+    proposed.add(draft);
+  }
+
+  synchronized void settle(Draft draft, boolean saved) {
+    if (proposed.remove(draft) && saved) {
+      keep(draft, OWN);
+    }
+  }
+
+  private void keep(Draft draft, long own) {
+    draft.opened.forEach((hash, opener) -> {
+      if (4 * count >= 3 * slots.byteSize() / (2 * Long.BYTES)) {
+        grow();
+      }
+      put(hash, opener | own);
+    });
   }
 
   /**
    * Whether another sender has opened a window of this increment's counter, and may have done so
    * after it was made.
    *
+   * @param own the changes before it in its write
    * @throws NotReadyException until the log has been read
    */
-  synchronized boolean overtook(Change increment, Write write) {
+  synchronized boolean overtook(Change increment, Write write, Draft own) {
     if (missedThrough > 0 && (reading == null || reading.isCompletedExceptionally())) {
       int begun = generation;
       reading = CompletableFuture.runAsync(() -> read(begun), workers);
@@ -97,12 +126,20 @@ final class WindowOpeners {
     }
     TagCursor tag = increment.tags().cursor();
     tag.next();
-    long opener = count == 0 ? 0 : slots.getAtIndex(JAVA_LONG, find(hash(increment, tag)) + 1);
+    long opener = lastOpener(hash(increment, tag), own);
     long opened = opener >>> Integer.SIZE;
     // Writers that share a certificate have one name, but none sends an increment that late.
     boolean namesake = write.source().isEmpty() && opened != SET && opened >= tag.deadline();
     return opened > Made.of(increment)
         && (namesake || (int) (opener & ~OWN) != (int) sender(write));
+  }
+
+  private long lastOpener(long hash, Draft own) {
+    Long opener = own.opened.get(hash);
+    for (Iterator<Draft> before = proposed.reversed().iterator(); opener == null && before.hasNext(); ) {
+      opener = before.next().opened.get(hash);
+    }
+    return opener != null ? opener : count == 0 ? 0 : slots.getAtIndex(JAVA_LONG, find(hash) + 1);
   }
 
   private void read(int begun) {
@@ -112,13 +149,19 @@ final class WindowOpeners {
           if (generation != begun) {
             return;
           }
-          write.changes().forEach(change -> note(change, write, 0));
+          keep(Draft.of(List.of(write)), 0);
         }
       }
     }
   }
 
-  synchronized void forget() {
+  /** Also of the writes that are under way, which would take memory again as they end. */
+  synchronized void clear() {
+    proposed.clear();
+    forget();
+  }
+
+  private void forget() {
     if (arena != null) {
       arena.close();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import java.util.function.Consumer;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.HeapShare;
@@ -654,6 +655,7 @@ public final class WriterQueues {
     RecentWrites.Entry entry =
         recent.add(queue.writer, rows.rowsOf(kept), rows.applyBytes(), clock.nanos());
     queue.proposed.add(kept.claim());
+    Consumer<Boolean> windows = vetting.proposed(kept);
     trimLater();
     BiConsumer<Outcome, Throwable> note =
         (ended, _) ->
@@ -663,6 +665,7 @@ public final class WriterQueues {
                   ended instanceof Outcome.Saved saved
                       && saved.receipt().faults().size() > kept.faults().size();
               settle(entry, parted ? null : ended);
+              windows.accept(ended instanceof Outcome.Saved && !parted);
               queue.proposed.remove(kept.claim());
               dropIfIdle(queue);
             });

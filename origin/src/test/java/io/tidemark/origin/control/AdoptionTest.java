@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.core.fleet.HeldState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.seed.AdoptionCost;
@@ -66,13 +67,17 @@ class AdoptionTest {
             history,
             Point.NONE,
             null,
-            0);
+            0, Health.NONE);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "").holding(slice);
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }
 
   private AdoptionCost cost(RestorePoint seed) {
-    return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet, Map.of()), NEW, seed, true);
+    return costBeyond(Adoption.taken(seed, -1, VersionHistory.EMPTY));
+  }
+
+  private AdoptionCost costBeyond(HeldState taken) {
+    return Adoption.cost(new Survey(0, Duration.ofMinutes(1), fleet, Map.of()), NEW, taken, true);
   }
 
   private String named() {
@@ -128,7 +133,7 @@ class AdoptionTest {
   @Test
   void aCountIsCompleteOnlyOnceEveryRunningHostHasLookedForTheTable() {
     var early = new Survey(0, Duration.ofSeconds(12), fleet, Map.of());
-    assertThat(Adoption.cost(early, NEW, null, true).completeInMs()).isPositive();
+    assertThat(Adoption.cost(early, NEW, HeldState.NONE, true).completeInMs()).isPositive();
     assertThat(cost(null).completeInMs()).isZero();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -268,6 +269,65 @@ class ResentIncrementsTest {
     }
   }
 
+  /** Saves each event a moment after it was made, or after the one before it. */
+  private static Count countIn(WindowSite site, long notBefore, List<Event> order) {
+    long now = notBefore;
+    for (Event event : order) {
+      now = Math.max(now, event.made);
+      site.at(now);
+      site.send(event.source, List.of(event.change()));
+      site.catchUp();
+    }
+    return site.read(1, KEYS, NAMES).get("ann.seen");
+  }
+
+  private static Count inLostLog(Event... order) {
+    try (var lost = new WindowSite(List.of(), START)) {
+      return countIn(lost, START, List.of(order));
+    }
+  }
+
+  private static Count resent(Event... order) {
+    try (var former = new WindowSite(List.of(), START);
+        WindowSite site = restored(former, START + 50)) {
+      return countIn(site, START + 50, List.of(order));
+    }
+  }
+
+  private static final Event FIRST = new Event("p0", "ann", "seen", 1, START, START + 40);
+  private static final Event OTHER = new Event("p1", "ann", "seen", 5, START + 36, START + 76);
+  private static final Event LAST = new Event("p0", "ann", "seen", 1, START + 42, START + 82);
+
+  /** See journal/bugs/restore-miscounts-a-counter-that-two-partitions-feed.md. */
+  @Test
+  void twoLostLogsWithTheSameRecordsCanHaveCountedDifferently() {
+    assertThat(inLostLog(FIRST, OTHER, LAST).sum()).isEqualTo(1);
+    assertThat(inLostLog(OTHER, FIRST, LAST).sum()).isEqualTo(7);
+    assertThat(resent(FIRST, OTHER, LAST)).isEqualTo(inLostLog(FIRST, OTHER, LAST));
+  }
+
+  @Test
+  @ExpectedToFail("Only the lost log had the order between partitions")
+  void aCounterThatTwoPartitionsFeedEndsAsItWas() {
+    assertThat(resent(OTHER, FIRST, LAST)).isEqualTo(inLostLog(FIRST, OTHER, LAST));
+  }
+
+  @Test
+  @ExpectedToFail("Only the lost log had their times")
+  void soDoesOneWhoseIncrementsDoNotSayWhenTheyWereMade() {
+    Change click = Change.increment("ann", "seen", 1).withTtl(Duration.ofHours(1));
+    try (var lost = new WindowSite(List.of(), START);
+        WindowSite site = restored(lost, START + 2 * HOUR)) {
+      lost.write(click);
+      lost.catchUp();
+      lost.at(START + 2 * HOUR);
+      lost.write(click);
+      site.write(click);
+      site.write(click);
+      assertThat(site.read(1, KEYS, NAMES)).isEqualTo(lost.read(1, KEYS, NAMES));
+    }
+  }
+
   private static WindowSite withOpenWindow() {
     var former = new WindowSite(List.of(), START);
     former.apply(new Proposal.Proof("f", List.of("p0"), Moment.NONE));
@@ -313,6 +373,22 @@ class ResentIncrementsTest {
       site.send("p0", List.of(new Event("", "bob", "seen", 5, START + 9, START + 69).change()));
       var six = new Count(6, START + 3 * HOUR);
       assertThat(site.read(1, KEYS, NAMES)).isEqualTo(Map.of("ann.seen", six, "bob.seen", six));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatIsRefusedOpensNoWindow(boolean placed) {
+    try (WindowSite former = withOpenWindow();
+        WindowSite site = restored(former, START + 600)) {
+      site.placed = placed;
+      Change reset = Change.setTags("ann", Map.of("seen", "0")).withTtl(Duration.ofHours(1));
+      Change text = Change.put("bob", Map.of("seen", "text"));
+      assertThatThrownBy(() -> site.write(reset, text, Change.increment("bob", "seen", 1)))
+          .hasMessageContaining("not_a_number");
+      site.send("p0", List.of(new Event("p0", "ann", "seen", 1, START + 9, START + 69).change()));
+      assertThat(site.read(1, KEYS, NAMES))
+          .isEqualTo(Map.of("ann.seen", new Count(8, START + HOUR)));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.tidemark.origin.ledger;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.core.codec.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
@@ -30,6 +33,62 @@ class StandbyRulesTest {
     return save(
         new IdempotencyKey.Copied(own, List.of(), bookmarks, false, null, 0, List.of(), writers),
         second);
+  }
+
+  private static void follow(TestLedger standby) {
+    var cursors = new Cursors(0, List.of(Cursors.Source.at(Copy.SOURCE, "log", 0)), List.of());
+    standby.apply(new Proposal.StartRestore(Copy.SEED, TestLedger.LOG, cursors));
+    standby.apply(new Proposal.FinishRestore(Copy.SEED));
+    standby.apply(new Proposal.Proof(Copy.SOURCE, List.of(Copy.SOURCE), Moment.NONE));
+  }
+
+  @Test
+  void aTableInUseThatAnEarlierReleaseCopiedIntoHasTakenOver() {
+    follow(member);
+    member.apply(save(new IdempotencyKey.Numbered("w", 1, 7), 0));
+    assertThat(member.ledger.isFollowing()).isTrue();
+    member.apply(new Proposal.Retire(Copy.SOURCE));
+
+    // Its leader let these through.
+    member.apply(new Proposal.FinishRestore(Copy.SEED));
+    assertThat(member.refusal(copy(0, 0, List.of(), List.of()))).isNull();
+
+    assertThat(member.ledger.isFollowing()).isFalse();
+    assertThat(member.ledger.keptRefusal((Proposal.Save) copy(1, 0, List.of(), List.of())).reason())
+        .isEqualTo(Outcome.Reason.TAKEN_OVER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLedgerRefusesAFollowedTableAfterATakeoverOnceEveryOriginDoes(boolean enabled) {
+    var standby =
+        new TestLedger() {
+          @Override
+          public boolean commitsCopy(byte[] command) {
+            return true;
+          }
+        };
+    standby.featuresOn = enabled ? Features.supported() : Features.BASELINE;
+    follow(standby);
+    var commit = new Proposal.Command(new byte[1]);
+    assertThat(standby.refusal(commit)).isNull();
+    standby.apply(new Proposal.Retire(Copy.SOURCE));
+    assertThat(standby.refusal(commit)).isEqualTo(enabled ? Outcome.Reason.TAKEN_OVER : null);
+  }
+
+  @Test
+  void aSnapshotNamesTheFeatureThatHeldTimeNeeds() {
+    var restored = new TestLedger();
+    restored.apply(new Proposal.OpenWriter(0));
+    assertThat(namedFeatures(restored)).isEmpty();
+    restored.apply(new Proposal.AllowHeldTime());
+    assertThat(namedFeatures(restored)).containsExactly(Features.RELEASE_5);
+  }
+
+  private static List<String> namedFeatures(TestLedger of) {
+    var in = new Decoder(of.ledger.snapshot());
+    FeatureLevel.decode(in, "Raft snapshot");
+    return Features.read(in.nested().fields());
   }
 
   @Test

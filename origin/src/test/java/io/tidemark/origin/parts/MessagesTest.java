@@ -1,5 +1,6 @@
 package io.tidemark.origin.parts;
 
+import io.tidemark.core.fleet.NodeInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -51,7 +52,7 @@ class MessagesTest {
 
   private static final List<ServerReply> REPLIES =
       List.of(
-          new ServerReply.Hello(new Node("s", Role.TABLE_SERVER, "z", "s:1", "")),
+          new ServerReply.Hello(new Node("s", Role.TABLE_SERVER, "z", "s:1", ""), NodeInfo.own(null)),
           new ServerReply.Done(),
           new ServerReply.Failed("no"),
           new ServerReply.Stands(

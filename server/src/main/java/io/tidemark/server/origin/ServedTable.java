@@ -1,5 +1,6 @@
 package io.tidemark.server.origin;
 
+import io.tidemark.server.routes.FeatureRoutes;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
@@ -183,6 +184,7 @@ final class ServedTable {
                 () -> table == null && all.size() > 1 && consensus.lastChanges().isEmpty(),
                 directWrites::warning,
                 () -> followsDroppedTable(consensus),
+                consensus::awaitsFollower,
                 origin::tableServers,
                 size));
     var timeline = new FreshnessHistory(observer);
@@ -206,7 +208,7 @@ final class ServedTable {
                     ? (origin.rows().isPlaced()
                         ? "three table servers to take this new table"
                         : "this new table to go live")
-                    : seeds.awaited(),
+                    : Optional.ofNullable(seeds.awaited()).orElseGet(this::awaitedFeature),
             backlogs::pass,
             proposal -> withholder.filter(spellings.filter(proposal)),
             () -> state.control().adoptStep() > 0,
@@ -229,7 +231,7 @@ final class ServedTable {
         new Lookups(versions, origin.rows(), consensus, SystemClock.INSTANCE)::read);
     new StatusRoutes(observer, timeline, proposer, () -> namedObservers(all)).register(http);
 
-    new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, origin.features())
+    new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, consensus::copied)
         .register(http);
 
     var restrictions = new RestrictionRoutes(consensus, state, proposer, origin.features());
@@ -263,13 +265,15 @@ final class ServedTable {
             withholder.load();
           }
         });
-    // A restore of named tables alone leaves the default one waiting for good.
-    standBy(
-        http,
-        all,
-        () ->
-            seeds.awaited() != null
-                && (table != null || all.size() <= 1 || consensus.seed() != null));
+    // Features are held back while the nodes of a primary, or of a lost cluster, may yet come. A
+    // restore of named tables alone leaves the default one waiting for good.
+    origin
+        .features()
+        .standsByWhile(() ->
+            consensus.proofs().feed(Copy.SOURCE).isPresent()
+                || (seeds.awaited() != null
+                    && (table != null || all.size() <= 1 || consensus.seed() != null)));
+    new FeatureRoutes(origin).register(http);
     chores.every(OFTEN, "drop the prints of an ended cut", publishes::tidy);
     chores.every(
         Duration.ofSeconds(1),
@@ -333,41 +337,11 @@ final class ServedTable {
     }
   }
 
-  /** Holds features back while the nodes of a primary, or of a lost cluster, may yet come. */
-  private void standBy(HttpServer http, Collection<ServedTable> all, BooleanSupplier restoring) {
-    FeatureGate gate = origin.features();
-    gate.standsByWhile(() ->
-        restoring.getAsBoolean() || origin.consensus().proofs().feed(Copy.SOURCE).isPresent());
-    http.post(
-        "/v1/copies/features",
-        Permission.ADMIN,
-        request -> {
-          List<String> names =
-              List.of(Objects.requireNonNullElse(request.query("names"), "").split(",", -1));
-          // A feature that one table has, all others get. It shuts out the nodes that lack it.
-          for (String name : names) {
-            if (!name.isEmpty()
-                && all.stream().noneMatch(each -> each.origin.state().features().contains(name))) {
-              request.rights().requireUnrestrictedAdmin("enabling the feature " + name);
-            }
-          }
-          gate.hearOfPrimary(names);
-          if (request.queryFlag("at_once")) {
-            gate.inherited()
-                .forEach(command -> ControlAnswers.await(origin.proposer().propose(command)));
-          }
-          return Response.json(Map.of());
-        });
-    origin
-        .chores()
-        .every(
-            OFTEN,
-            "enable a feature of the followed cluster",
-            () -> {
-              if (gate.hasHeardOfPrimary() && origin.consensus().caughtUp()) {
-                gate.due().forEach(command -> origin.proposer().propose(command).join());
-              }
-            });
+  /** A table's first write must not come before its features, or it would go by older rules. */
+  private @Nullable String awaitedFeature() {
+    return origin.consensus().head() > 0
+        ? null
+        : origin.features().imminent().map("the leader to enable the feature "::concat).orElse(null);
   }
 
   private void announce(boolean takesBuilds) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.core.fleet.HeldState;
+import java.util.function.LongSupplier;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.core.Features;
 import io.tidemark.net.tls.Permission;
@@ -37,7 +39,7 @@ public record AdminRoutes(
     Rollbacks rollbacks,
     FleetWatch watch,
     Supplier<@Nullable RestorePoint> seed,
-    FeatureGate features) {
+    LongSupplier copied) {
 
   private static final long ANSWER_SECONDS = 2;
 
@@ -124,12 +126,12 @@ public record AdminRoutes(
     if (!giveUp) {
       requireNoLoss(cost);
       if (cost.subscribers() == 0) {
-        // It could reach only those that are away, and one of release 0.4.1 would not refuse.
+        // It could reach only those of which nothing is known.
         return Response.json(cost);
       }
     }
     ControlAnswers.await(
-        sender(request).propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp)));
+        sender(request).propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp ? null : taken())));
     return Response.json(cost);
   }
 
@@ -176,10 +178,10 @@ public record AdminRoutes(
   private AdoptionCost adoptionCost() {
     UUID logId = Objects.requireNonNull(state.applied().catalog()).logId();
     return Adoption.cost(
-        watch.survey(),
-        logId,
-        seed.get(),
-        state.features().contains(Features.RELEASE_5)
-            || features.votersLacking(Features.RELEASE_5).isEmpty());
+        watch.survey(), logId, taken(), state.features().contains(Features.RELEASE_5));
+  }
+
+  private HeldState taken() {
+    return Adoption.taken(seed.get(), copied.getAsLong(), state.control().history());
   }
 }

@@ -219,8 +219,11 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
             new RateLimits(
                 request.queryLong("max_rate", 0), request.queryLong("max_writer_rate", 0)),
             request.queryFlag("placed"));
-    if (create.placed()) {
-      requirePlaceable(defaultTable);
+    if (defaultTable.features().imminent().isPresent()) {
+      // A cluster with a named table is no longer new, and would take writes without the feature.
+      throw ApiException.unavailable("the leader has yet to enable this release's features");
+    } else if (create.placed()) {
+      requirePlaceable(request, defaultTable, create.awaitsRestore());
     }
     change(request, create);
     // So that a caller's next request is seldom told to wait.
@@ -243,7 +246,7 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     awaitIfKnown(name);
     Origin table = named.get(name).orElseThrow(() -> ApiException.noSuchTable(name));
     if (table.tableServers().isEmpty()) {
-      requirePlaceable(table);
+      requirePlaceable(request, table, table.features().awaitsRows());
       await(PLACE_WAIT, () -> servers.heard().size() >= Placement.COPIES);
       if (servers.heard().size() < Placement.COPIES) {
         throw new ApiException(
@@ -258,9 +261,13 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     return Response.json(describe(directory(), name));
   }
 
-  private void requirePlaceable(Origin table) {
+  /** A table must be placed before another cluster's rows come, and so before its features do. */
+  private void requirePlaceable(Request request, Origin table, boolean awaitsRows) {
     try {
       catchUp();
+      if (awaitsRows) {
+        new FeatureRoutes(table).inherit(request, List.of(Features.RELEASE_5));
+      }
       table.features().require(Features.RELEASE_5);
     } catch (NotAllowedException e) {
       throw ControlAnswers.refused(e);
@@ -314,7 +321,6 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     if (earlier == null) {
       throw ApiException.badRequest("the body must have the lists `logs` and `names`");
     }
-    defaultTable.features().hearOfPrimary(earlier.features());
     change(
         request,
         new DirectoryCommand.RestoreDrops(

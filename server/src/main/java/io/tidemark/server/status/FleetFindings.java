@@ -345,6 +345,14 @@ final class FleetFindings {
     }
   }
 
+  void awaitsFollower(boolean waits) {
+    if (waits) {
+      add(
+          Level.WARNING,
+          "this table is a standby, and takes no writes until `tidemark follow` has caught up. To take over, run `tidemark sources retire tidemark.followed`");
+    }
+  }
+
   void followsDropped(boolean dropped) {
     if (dropped) {
       add(

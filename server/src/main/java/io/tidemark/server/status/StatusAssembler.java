@@ -65,6 +65,7 @@ public record StatusAssembler(
    * @param optional whether it is the default one, has only erasures, and the cluster has others
    * @param nextBuild what will stop its next build; null if nothing is known to
    * @param followsDropped whether it is a standby's copy of a table that has been dropped
+   * @param awaitsFollower whether a write that came so long ago would still wait for {@code follow}
    * @param servers empty unless it is placed
    * @param size null if it is not measured
    */
@@ -74,6 +75,7 @@ public record StatusAssembler(
       BooleanSupplier optional,
       Supplier<@Nullable String> nextBuild,
       BooleanSupplier followsDropped,
+      Predicate<Duration> awaitsFollower,
       Supplier<Optional<PlacementStatus>> servers,
       @Nullable TableSize size) {
     /** One that is not placed. */
@@ -83,7 +85,7 @@ public record StatusAssembler(
         BooleanSupplier optional,
         Supplier<@Nullable String> nextBuild,
         BooleanSupplier followsDropped) {
-      this(name, builds, optional, nextBuild, followsDropped, Optional::empty, null);
+      this(name, builds, optional, nextBuild, followsDropped, _ -> false, Optional::empty, null);
     }
 
     /** The live table's counts now, if they are at hand. */
@@ -234,6 +236,7 @@ public record StatusAssembler(
     verdict.certificates(expiring, wallMillis.getAsLong());
     if (watch.current()) {
       verdict.feeds(continuous);
+      verdict.awaitsFollower(table.awaitsFollower.test(Census.LIMIT));
     }
     return new FleetStatus(
         verdict.level(),
@@ -302,6 +305,11 @@ public record StatusAssembler(
       OriginHealth standing = standings.apply(origin.name());
       if (standing != null) {
         inventory.add(origin.name(), standing.nodeInfo());
+      }
+    }
+    for (FeatureGate.TableServer server : gate.tableServers()) {
+      if (server.build() != null) {
+        inventory.add(server.name(), server.build());
       }
     }
     for (List<Member> members : counted) {

@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.origin.control.FeatureGate.TableServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -190,16 +191,108 @@ class FeatureGateTest {
     assertThat(its.due()).contains(ENABLE);
   }
 
+  private void assertInheritanceWaitsFor(String nodes) {
+    assertThatThrownBy(() -> gate.inherit(List.of("later")))
+        .hasMessage("the feature later is not enabled: it waits for an upgrade of " + nodes);
+  }
+
+  @Test
+  void aSilentVoterDoesNotHoldUpARestoreOrATakeoverButAnOlderOneDoes() {
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.run(Duration.ofSeconds(2));
+    voters.remove("c");
+    assertThat(gate.inherit(List.of("later"))).containsExactly(ENABLE);
+    assertThat(gate.suitsVoters("later")).isTrue();
+
+    voters.put("c", OLD);
+    assertInheritanceWaitsFor("c");
+    assertThat(gate.suitsVoters("later")).isFalse();
+  }
+
+  @Test
+  void anOriginThatHearsNoMajorityCannotTell() {
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.run(Duration.ofSeconds(2));
+    voters.keySet().retainAll(Set.of("a"));
+    assertThatThrownBy(() -> gate.inherit(List.of("later"))).hasMessageContaining("yet to hear");
+    assertThat(gate.suitsVoters("later")).isFalse();
+  }
+
+  @Test
+  void anOlderHostHoldsUpARestoreOnlyIfThisClusterServesIt() {
+    story.publish();
+    assertInheritanceWaitsFor("sub-3");
+
+    var empty = new Story(2);
+    empty.actors.values().forEach(actor -> actor.nodeInfo = OLD);
+    empty.run(Duration.ofSeconds(10));
+    var its =
+        new FeatureGate(empty.state, () -> empty.watch.survey(), voters::keySet, this::standing);
+    assertThat(its.lackedBy("later")).hasSize(2);
+    assertThat(its.inherit(List.of("later"))).containsExactly(ENABLE);
+  }
+
+  @Test
+  void aTableServerCountsLikeAnyOtherNode() {
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.run(Duration.ofSeconds(2));
+    gate.countAlso(() -> List.of(new TableServer("ts", OLD, Duration.ofMinutes(9))));
+    assertWaitsFor("ts");
+    assertInheritanceWaitsFor("ts");
+    gate.countAlso(() -> List.of(new TableServer("ts", null, Duration.ofMinutes(9))));
+    assertWaitsFor("ts");
+    gate.countAlso(() ->
+        List.of(
+            new TableServer("ts", NEW, Duration.ZERO),
+            new TableServer("gone", OLD, Duration.ofMinutes(11))));
+    assertThat(gate.due()).containsExactly(ENABLE);
+  }
+
+  @Test
+  void aNewClusterHasItsFoundersFeaturesThoughOneHasFallenSilent() {
+    voters.replaceAll((_, _) -> NodeInfo.own(null));
+    voters.remove("c");
+    var empty = new Story(0);
+    empty.run(Duration.ofSeconds(10));
+    var its =
+        new FeatureGate(
+            empty.state, () -> empty.watch.survey(), () -> List.of("a", "b", "c"), this::standing);
+    its.isUnusedWhile(() -> true);
+    for (String feature : Features.supported()) {
+      assertThat(its.imminent()).contains(feature);
+      Command next = its.due().getFirst();
+      assertThat(next).isEqualTo(new Command.EnableFeature(feature));
+      empty.apply(next);
+    }
+    assertThat(its.imminent()).isEmpty();
+  }
+
+  @Test
+  void anOriginThatRestartsAfterARestoreStillWaitsForTheFormerFleet() {
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.run(Duration.ofSeconds(2));
+    gate.asksOfRecovery(span -> span.toMinutes() > 9);
+    assertThat(gate.due()).isEmpty();
+    gate.asksOfRecovery(span -> span.toMinutes() > 11);
+    assertThat(gate.due()).containsExactly(ENABLE);
+  }
+
+  @Test
+  void heldTimeShowsAsTheEndOfDowngrades() {
+    voters.put("a", NodeInfo.own(null));
+    assertThat(gate.waiting().get(Features.RELEASE_5)).doesNotContain("downgrade");
+    gate.mayHoldTimeWhile(() -> true);
+    assertThat(gate.waiting().get(Features.RELEASE_5)).contains("downgraded to 0.4.1");
+  }
+
   @Test
   void aStandbyWaitsForItsPrimaryOrForTenMinutesAfterATakeover() {
     story.actors.get("sub-3").nodeInfo = NEW;
     gate.standsByWhile(() -> true);
     story.run(Duration.ofMinutes(11));
     assertThat(gate.due()).isEmpty();
-    gate.hearOfPrimary(List.of("later"));
-    assertThat(gate.due()).containsExactly(ENABLE);
+    assertThat(gate.inherit(List.of("later"))).containsExactly(ENABLE);
 
-    gate.hearOfPrimary(List.of());
     gate.standsByWhile(() -> false);
     story.run(Duration.ofMinutes(9));
     assertThat(gate.due()).isEmpty();

@@ -349,7 +349,7 @@ public final class Story implements Clock {
             actor.history,
             Point.NONE,
             actor.memory,
-            actor.drainRequest);
+            actor.drainRequest, Health.NONE);
     return new Report(
         actor.node,
         actor.place,

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -62,6 +63,25 @@ record ErasureOverlap(LongPredicate holds, boolean forked, boolean whole, long s
    */
   private static boolean isInherited(long position, ErasureHistory noted) {
     return position == 0 || (position > noted.since() && noted.at(position) == null);
+  }
+
+  /**
+   * For the list of another log, where either log may have been restored from the other. Null if
+   * that leaves open which of the erasures that came with the list's restore the backup reflects.
+   */
+  static @Nullable ErasureOverlap ofRestored(ErasureList list, Backup backup, ErasureList own) {
+    HeldState start = list.erasureHistory().restored();
+    if (start != null && start.logId().equals(backup.logId())) {
+      long shared = start.history().sharedPosition(backup.history()).orElse(0);
+      return start.position() <= shared ? new ErasureOverlap(at -> at == 0, false, false, shared) : null;
+    }
+    start = own.erasureHistory().restored();
+    if (start != null && start.logId().equals(list.logId())) {
+      EpochHistory listed = EpochHistory.ofChange(list.erasureHistory().epochs(), list.position());
+      long shared = start.history().sharedPosition(listed).orElse(0);
+      return new ErasureOverlap(at -> at <= shared, false, false, 0);
+    }
+    return null;
   }
 
   /** For the list of a standby that had copied the backup's log so far. */

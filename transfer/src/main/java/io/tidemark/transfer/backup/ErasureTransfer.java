@@ -1,5 +1,7 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.core.EpochHistory;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -65,7 +67,8 @@ public final class ErasureTransfer {
               offsets,
               erasureHistory.withheld(),
               epochs,
-              List.of()));
+              List.of(),
+              restored(seed)));
     }
     // The log does not say which of the erasures up to there were copied.
     long direct = seed.path("last_direct_erasure").asLong(0);
@@ -96,6 +99,21 @@ public final class ErasureTransfer {
     return head.version() == CapturedState.NO_VERSION
         ? null
         : new ErasureEvent(0, 0, 0, new BatchId(0, 0), seed.path("former_position").asLong());
+  }
+
+  /** Null unless the table began with the rows of a backup. */
+  private static @Nullable HeldState restored(JsonNode seed) {
+    String id = seed.path("id").asString(Copy.SEED);
+    if (id.equals(Copy.SEED) || id.startsWith(ErasureList.SEED_PREFIX)) {
+      return null;
+    }
+    long position = seed.path("former_position").asLong();
+    List<Epoch> epochs = List.of(Replies.as(Epoch[].class, seed.path("former_epochs")));
+    return new HeldState(
+        UUID.fromString(seed.path("former_log").asString()),
+        EpochHistory.ofChange(epochs, position),
+        seed.path("former_version").asLong(),
+        position);
   }
 
   private static List<Epoch> before(long position, List<Epoch> epochs) {

@@ -1,5 +1,7 @@
 package io.tidemark.transfer.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.stream.Stream;
 import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -126,6 +128,21 @@ public record Restoration(
                     .plus(BacklogScreens.of(own).only(Screen::isFile))));
   }
 
+  /** For a backup from which two tables have gone on, each with erasures of its own. */
+  public Restoration plus(Restoration other, String table, boolean forget) {
+    if (erasures == null || other.erasures == null) {
+      return erasures == null ? other : this;
+    } else if (!erasures.sharesSecret(other.erasures)) {
+      String doubt = "it and its copy under the new name have lists that cannot be joined";
+      return new Restoration(id, cursors, erasures, refuseUnless(forget, table, doubt));
+    }
+    return new Restoration(
+        "restore-" + UUID.nameUUIDFromBytes((id + other.id).getBytes(UTF_8)),
+        erasedSince() > 0 ? cursors : other.cursors,
+        joined(erasures, other.erasures),
+        complete && other.complete);
+  }
+
   /** How many keys lose the rows that the backup may have for them. */
   public long erasedSince() {
     return erasures == null ? 0 : erasures.entries().filter(key -> key.position() == SINCE).count();
@@ -166,6 +183,9 @@ public record Restoration(
     ErasureList.Followed followed = given.followed();
     long copied =
         followed != null && followed.logId().equals(backup.logId()) ? followed.through() : -1;
+    if (copied < 0 && own != null && own.sharesSecret(given)) {
+      return ofRestored(id, checked, own, given, forget);
+    }
     ErasureOverlap overlap =
         copied < 0 ? ErasureOverlap.NONE : ErasureOverlap.ofStandby(given, copied, backup);
     ErasureList list = carried(given, overlap, backup);
@@ -195,6 +215,33 @@ public record Restoration(
                 ? "those erasures are of another log, which may lack some of this backup's. Give --erasures a list of the backup's own log"
                 : null;
     return with(id, checked, list, refuseUnless(forget, table, doubt));
+  }
+
+  /**
+   * A restore has come between the two lists. A key that the backup's own list shows to have
+   * returned keeps its row, unless the other shows a further erasure.
+   */
+  private static Restoration ofRestored(
+      String id, BackupFolder.Checked checked, ErasureList own, ErasureList given, boolean forget) {
+    Backup backup = checked.backup();
+    ErasureOverlap known = ErasureOverlap.ofRestored(given, backup, own);
+    ErasureOverlap overlap = Objects.requireNonNullElse(known, ErasureOverlap.NONE);
+    // Where it is not known, the first erasure of such a key looks the same as a second.
+    List<ErasureList.Entry> returned =
+        own.entries()
+            .filter(ErasureList.Entry::lifted)
+            .flatMap(key -> Stream.ofNullable(given.find(key.hash())))
+            .filter(key -> known == null ? key.position() == 0 && key.lifted() : known.holds().test(key.position()))
+            .map(key -> new ErasureList.Entry(key.hash(), 0, true))
+            .toList();
+    String doubt =
+        known != null || returned.isEmpty()
+            ? null
+            : "%d keys had returned from an erasure before this backup, and that list does not show whether they were erased again after it. Give --erasures a list of the backup's own log, or one that this release took from a cluster that was restored from this backup"
+                .formatted(returned.size());
+    boolean complete = refuseUnless(forget, backup.spec().name(), doubt);
+    ErasureList list = carried(given, overlap, backup);
+    return with(id, checked, joined(carried(own, backup), list.with(returned, 0)), complete);
   }
 
   /** The same for a table that had no version. */

@@ -1,5 +1,8 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.transfer.Pause;
+import java.io.InterruptedIOException;
+import io.tidemark.core.Catalog;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.seed.CapturedState;
@@ -38,6 +41,8 @@ public final class Seeding {
   /** Rides out a cluster that is still starting. */
   private static final Duration RETRY = Duration.ofSeconds(30);
 
+  private static final Duration FEATURE_PAUSE = Duration.ofMillis(250);
+
   private static final int EPOCHS_IN_A_QUERY = 32;
 
   private Seeding() {}
@@ -57,8 +62,7 @@ public final class Seeding {
     String id = plan.id();
     List<String> features = Objects.requireNonNullElse(backup.features(), List.of());
     if (!features.isEmpty()) {
-      // The former cluster's subscribers have them, so there is no need to wait and see.
-      inherit(origins, features);
+      inherit(origins, features, progress);
     }
     for (Cursors part : plan.cursors().split(CURSORS_A_CALL)) {
       if (!startRestore(
@@ -88,13 +92,38 @@ public final class Seeding {
     return true;
   }
 
-  /** Enables those of a former cluster's features that no node here lacks. */
-  public static void inherit(Origins origins, List<String> features) {
-    origins.call(
+  /**
+   * Returns once the table has these features of the cluster that its rows come from, by whose
+   * rules they must go on. It waits for as long as a node lacks one, and says which.
+   */
+  public static void inherit(Origins table, List<String> features, Consumer<String> progress)
+      throws InterruptedIOException {
+    Call inherit =
         Call.post("/v1/copies/features")
             .query("names", String.join(",", features))
-            .query("at_once", true)
-            .retryFor(RETRY));
+            .query("at_once", true) // For origins of release 0.5.0.
+            .retryFor(RETRY);
+    for (String said = ""; ; Pause.of(FEATURE_PAUSE)) {
+      String why;
+      try {
+        table.call(inherit);
+        List<String> enabled = Catalog.fromBytesOrTree(table.call(Call.get("/v1/catalog").retryFor(RETRY))).features();
+        List<String> lacked = features.stream().filter(each -> !enabled.contains(each)).toList();
+        if (lacked.isEmpty()) {
+          return;
+        }
+        why = "the feature %s is not enabled: `tidemark status` says why, or which origins to upgrade".formatted(lacked.getFirst());
+      } catch (RefusedException e) {
+        if (!e.code().equals("feature_disabled")) {
+          throw e;
+        }
+        why = e.getMessage();
+      }
+      if (!said.equals(why)) {
+        progress.accept("waiting, as the table's former cluster has a feature that this one needs first, and " + why);
+      }
+      said = why;
+    }
   }
 
   /** For a table that had no version. Its first build takes the place of a backup's rows. */

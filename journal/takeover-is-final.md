@@ -27,4 +27,4 @@ Those snapshots already note direct writes, and which offsets a feed has read on
 
 ## What remains
 
-A followed table whose upload began before the takeover can still commit. The table's own writes are rolled onto it, as onto any build.
+A followed table whose upload began before the takeover could still commit. That was [mended in 0.5.1](bugs/old-primarys-table-landed-after-a-takeover.md).

@@ -4,10 +4,15 @@ OLD_CHECKOUT names the release before that feature: 0.5.0 for release-5-1, and 0
 either `down`, or `older`: on that release. No row may be taken by weaker rules than its source's, a majority must
 be able to recover, and whatever waits must name the node.
 """
-from rig import *
+import subprocess
+import sys
+
+from rig import DIR, ENV, FILL, TM, Cluster, Node, inc, must, note, old, run, spawn
 
 FORMER = old()
-FEATURE = "release-5-1" if "0.5.0" in subprocess.check_output([FORMER, "--version"], text=True, env=ENV) else "release-5"
+FEATURE = (
+    "release-5-1" if "0.5.0" in subprocess.check_output([FORMER, "--version"], text=True, env=ENV) else "release-5"
+)
 FAULT = sys.argv[1]
 assert FAULT in ("down", "older"), __doc__
 
@@ -97,7 +102,9 @@ def takeover_and_downgrade() -> None:
     counts_on(s, odd, 2)
     expect(FEATURE not in s.features(), "the takeover has not shut out the primary's subscribers")
     warned = "none can be downgraded" in s.cli("status", ok=False, quiet=True).said
-    expect(warned == (FEATURE == "release-5" and FAULT == "down"), f"status says whether the way back is closed: {warned}")
+    expect(
+        warned == (FEATURE == "release-5" and FAULT == "down"), f"status says whether the way back is closed: {warned}"
+    )
     if FAULT == "down":
         odd.kill()
     back = s.origins[1].roll(FORMER)
@@ -111,7 +118,10 @@ def takeover_and_downgrade() -> None:
 def scenario() -> tuple[bool, str]:
     restore_and_standby()
     takeover_and_downgrade()
-    return True, f"{FEATURE} holds through a restore, a new standby, a takeover and a downgrade, with one origin {FAULT}"
+    return (
+        True,
+        f"{FEATURE} holds through a restore, a new standby, a takeover and a downgrade, with one origin {FAULT}",
+    )
 
 
 run(scenario, limit=600)

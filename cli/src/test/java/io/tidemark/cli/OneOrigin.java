@@ -88,7 +88,8 @@ public final class OneOrigin implements AutoCloseable {
     return awaitingRestore(dir, listenPort, httpPort);
   }
 
-  private static OneOrigin awaitingRestore(Path dir, KeptPort listenPort, KeptPort httpPort) throws IOException {
+  private static OneOrigin awaitingRestore(Path dir, KeptPort listenPort, KeptPort httpPort)
+      throws IOException {
     var usual = OriginOptions.of(Map.of());
     return new OneOrigin(
         dir,

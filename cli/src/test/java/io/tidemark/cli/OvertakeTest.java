@@ -1,10 +1,10 @@
 package io.tidemark.cli;
 
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.UnavailableException;
@@ -256,7 +256,8 @@ class OvertakeTest {
     assertHeldBack(standby, fed(0, ERASE));
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> standby.run("check").out().contains("takes no writes until `tidemark follow`"));
+        .until(
+            () -> standby.run("check").out().contains("takes no writes until `tidemark follow`"));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.core.Features;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Change;
+import io.tidemark.core.Features;
 import io.tidemark.sidecar.SidecarNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -169,7 +169,11 @@ class RecoveryRefusalsTest extends TableStory {
       assertThat(plain.err()).contains("subscriber sidecar has applied an erasure", "--erasures");
       assertThat(refusal("restore", "--from", night, "--erasures", night)).contains("that list");
 
-      run("restore", "--from", night, word.equals("list") ? "--erasures=" + list : "--forget-erasures");
+      run(
+          "restore",
+          "--from",
+          night,
+          word.equals("list") ? "--erasures=" + list : "--forget-erasures");
       assertThat(value(origin, "t")).isEqualTo(word.equals("list") ? null : "t");
     }
   }
@@ -186,7 +190,17 @@ class RecoveryRefusalsTest extends TableStory {
     Path list = backUp("--all-tables", "--only-erasures");
     loseTheOrigin();
     Outcome again =
-        run("restore", "--from", night, "--table", "t", "--as", "copy", "--erasures", list, "--json");
+        run(
+            "restore",
+            "--from",
+            night,
+            "--table",
+            "t",
+            "--as",
+            "copy",
+            "--erasures",
+            list,
+            "--json");
     assertThat(again.json().findValuesAsString("erased_since")).containsExactly("2");
     assertThat(value(origin, "copy")).isNull();
   }
@@ -223,7 +237,8 @@ class RecoveryRefusalsTest extends TableStory {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRestoredClustersListDropsAReturningUserOnlyForALaterErasure(boolean again) throws IOException {
+  void aRestoredClustersListDropsAReturningUserOnlyForALaterErasure(boolean again)
+      throws IOException {
     create("t");
     eraseAndReturn("back");
     Path night = backUp("--table", "t");

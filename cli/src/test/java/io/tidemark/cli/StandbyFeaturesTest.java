@@ -1,20 +1,20 @@
 package io.tidemark.cli;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.tidemark.formats.Json;
-import tools.jackson.databind.node.ObjectNode;
-import java.security.MessageDigest;
-import java.util.HexFormat;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Features;
+import io.tidemark.formats.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
 
 class StandbyFeaturesTest extends TableStory {
   private static final String OLD_ORIGINS = "";

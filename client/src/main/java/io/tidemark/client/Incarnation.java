@@ -2,7 +2,6 @@ package io.tidemark.client;
 
 import static io.tidemark.core.Health.NONE;
 
-import io.tidemark.core.Catalog;
 import io.tidemark.core.Health;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
@@ -24,7 +23,6 @@ import io.tidemark.store.Table;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param memory null for a node that holds no rows
  * @param drainRequest a random number by which a host asks for a permit to drain. It states that
  *     until it is ready again, or needs none after all. Otherwise 0
- * @param lastErasure see {@link io.tidemark.core.source.Cursors#lastErasure}. Hosts of release 0.5.0
- *     do not say
+ * @param lastErasure see {@link io.tidemark.core.source.Cursors#lastErasure}. Hosts of release
+ *     0.5.0 do not say
  */
 public record Health(
     State state,
@@ -173,7 +173,8 @@ public record Health(
         history,
         next.rejectedCommit,
         memory,
-        next.drainRequest, lastErasure);
+        next.drainRequest,
+        lastErasure);
   }
 
   /** The same, as if it had rejected no version. */
@@ -213,7 +214,11 @@ public record Health(
         logStalenessMillis,
         leftBehind,
         all,
-past, rejectedCommit, memory, drainRequest, lastErasure);
+        past,
+        rejectedCommit,
+        memory,
+        drainRequest,
+        lastErasure);
   }
 
   /** The same after it has waited somewhere, so that its staleness stays an upper bound. */
@@ -233,7 +238,11 @@ past, rejectedCommit, memory, drainRequest, lastErasure);
         logStalenessMillis == NONE ? NONE : logStalenessMillis + millis,
         leftBehind,
         problems,
-history, rejectedCommit, memory, drainRequest, lastErasure);
+        history,
+        rejectedCommit,
+        memory,
+        drainRequest,
+        lastErasure);
   }
 
   public void write(FieldWriter out) {
@@ -267,6 +276,7 @@ history, rejectedCommit, memory, drainRequest, lastErasure);
         in.message(16, EpochHistory::read),
         Objects.requireNonNullElse(in.optionalMessage(17, Point::read), Point.NONE),
         in.optionalMessage(18, MemoryUse::read),
-        in.fixed(20), in.uint(21, NONE));
+        in.fixed(20),
+        in.uint(21, NONE));
   }
 }

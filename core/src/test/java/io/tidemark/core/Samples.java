@@ -219,7 +219,8 @@ final class Samples {
         history(),
         point(),
         random.nextBoolean() ? new MemoryUse(position(), position()) : null,
-        anyLong(), position() - 1);
+        anyLong(),
+        position() - 1);
   }
 
   Digest digest() {

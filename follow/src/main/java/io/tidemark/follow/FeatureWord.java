@@ -1,7 +1,5 @@
 package io.tidemark.follow;
 
-import io.tidemark.transfer.backup.Seeding;
-import java.io.IOException;
 import io.tidemark.api.status.WriterList;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
@@ -13,6 +11,8 @@ import io.tidemark.formats.Json;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
+import io.tidemark.transfer.backup.Seeding;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;

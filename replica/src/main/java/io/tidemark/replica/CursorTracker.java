@@ -1,11 +1,11 @@
 package io.tidemark.replica;
 
-import io.tidemark.core.Health;
 import io.tidemark.core.Batch;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.BatchIndex;
 import io.tidemark.core.CursorMove;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Health;
 import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.source.CursorBook;
 import io.tidemark.core.source.Cursors;

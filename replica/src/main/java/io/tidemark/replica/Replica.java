@@ -24,7 +24,6 @@ import io.tidemark.stream.tree.FormerLogReader;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -144,7 +144,8 @@ final class ReplicaHealth {
         known.history(),
         known.rejected().commit(),
         table.memoryUse(known.counts().memoryBytes()),
-        known.drainRequest(), known.lastErasure());
+        known.drainRequest(),
+        known.lastErasure());
   }
 
   private Health.State state(Facts known, long stalenessMillis) {

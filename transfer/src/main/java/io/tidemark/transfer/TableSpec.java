@@ -1,7 +1,5 @@
 package io.tidemark.transfer;
 
-import java.util.function.Consumer;
-import java.io.IOException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.api.status.TableList;
 import io.tidemark.api.status.WriterList;
@@ -14,11 +12,13 @@ import io.tidemark.core.TableName;
 import io.tidemark.core.TablePolicy;
 import io.tidemark.formats.Json;
 import io.tidemark.transfer.backup.Seeding;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -127,7 +127,8 @@ public record TableSpec(
   }
 
   /** Gives an empty table these restrictions, where it has none of its own in their place. */
-  public void restrict(Origins table, List<Restriction> own, Consumer<String> progress) throws IOException {
+  public void restrict(Origins table, List<Restriction> own, Consumer<String> progress)
+      throws IOException {
     List<Restriction> lacked =
         restrictions.stream().filter(each -> own.stream().noneMatch(each::hasTargetOf)).toList();
     if (!lacked.isEmpty()) {

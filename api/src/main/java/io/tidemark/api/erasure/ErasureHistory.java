@@ -1,6 +1,5 @@
 package io.tidemark.api.erasure;
 
-import io.tidemark.core.fleet.HeldState;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.Features;
@@ -8,6 +7,7 @@ import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.codec.Encoder;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.fleet.HeldState;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -54,7 +54,15 @@ public record ErasureHistory(
   }
 
   /** Of a table that was not restored. */
-  public ErasureHistory(long since, List<ErasureEvent> events, List<ErasureWatch> watches, @Nullable ErasureEvent seeded, Map<String, Long> offsets, Withheld withheld, List<Epoch> epochs, List<Epoch> followedEpochs) {
+  public ErasureHistory(
+      long since,
+      List<ErasureEvent> events,
+      List<ErasureWatch> watches,
+      @Nullable ErasureEvent seeded,
+      Map<String, Long> offsets,
+      Withheld withheld,
+      List<Epoch> epochs,
+      List<Epoch> followedEpochs) {
     this(since, events, watches, seeded, offsets, withheld, epochs, followedEpochs, null);
   }
 
@@ -120,7 +128,8 @@ public record ErasureHistory(
     withheld.encode(out);
     new FieldWriter(out)
         .messages(1, epochs, Epoch::write)
-        .messages(2, followedEpochs, Epoch::write).message(3, restored, HeldState::write);
+        .messages(2, followedEpochs, Epoch::write)
+        .message(3, restored, HeldState::write);
   }
 
   /** Numbered fields follow what release 0.3.0 stored, up to the decoder's end. */
@@ -140,6 +149,7 @@ public record ErasureHistory(
         offsets,
         withheld,
         fields.messages(1, Epoch::read),
-        fields.messages(2, Epoch::read), fields.optionalMessage(3, HeldState::read));
+        fields.messages(2, Epoch::read),
+        fields.optionalMessage(3, HeldState::read));
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.api.seed;
 
 import io.tidemark.core.EpochHistory;
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

@@ -11,8 +11,8 @@ import java.util.UUID;
  *
  * @param logs which nodes may delete
  * @param names not used again since, and for which no host waits
- * @param features those that the cluster had enabled, which an heir of release 0.4.1 needs to
- *     take these
+ * @param features those that the cluster had enabled, which an heir of release 0.4.1 needs to take
+ *     these
  * @param restoredFrom in a backup of release 0.4.1, the log that each restored table came from, by
  *     the table's name. Later ones say that in each table's folder
  */

@@ -1,8 +1,5 @@
 package io.tidemark.cli.backup;
 
-import java.util.Objects;
-import java.util.Collection;
-import io.tidemark.transfer.backup.Survivors;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.status.Drops;
 import io.tidemark.cli.StorePaths;
@@ -22,12 +19,15 @@ import io.tidemark.transfer.backup.ErasureTransfer;
 import io.tidemark.transfer.backup.GivenErasures;
 import io.tidemark.transfer.backup.Restoration;
 import io.tidemark.transfer.backup.Seeding;
+import io.tidemark.transfer.backup.Survivors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +92,8 @@ public final class RestoreCommand extends TablesAction {
   boolean onlyErasures;
 
   /** One table's backup, which has passed every check. */
-  private record Source(BackupFolder.Checked checked, Restoration plan, List<GivenErasures> given) {}
+  private record Source(
+      BackupFolder.Checked checked, Restoration plan, List<GivenErasures> given) {}
 
   @Override
   public Integer call() throws IOException {
@@ -307,7 +308,9 @@ public final class RestoreCommand extends TablesAction {
         lists.stream().filter(Objects::nonNull).toList());
   }
 
-  /** The erasures of the table that {@code --as} names, if that was restored from this log before. */
+  /**
+   * The erasures of the table that {@code --as} names, if that was restored from this log before.
+   */
   private @Nullable GivenErasures givenOfCopy(Path own, Backup backup) throws IOException {
     if (as == null || as.value().equals(backup.spec().name()) || !isInErasures(as)) {
       return null;

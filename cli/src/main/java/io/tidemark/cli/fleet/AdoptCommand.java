@@ -1,6 +1,5 @@
 package io.tidemark.cli.fleet;
 
-import io.tidemark.transfer.backup.Survivors;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.cli.Text;
@@ -8,10 +7,9 @@ import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.TableName;
 import io.tidemark.transfer.Failure;
-import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.Ticket;
+import io.tidemark.transfer.backup.Survivors;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -229,9 +229,7 @@ public final class Consensus {
     if (takenOver != null) {
       return CompletableFuture.completedFuture(takenOver);
     }
-    if (beginsHold(proposal)
-        && !applier.has(Features.RELEASE_5)
-        && votersHoldTime.getAsBoolean()) {
+    if (beginsHold(proposal) && !applier.has(Features.RELEASE_5) && votersHoldTime.getAsBoolean()) {
       proposer.submit(new Proposal.AllowHeldTime());
     }
     if (!(proposal instanceof Proposal.Save sent) || !isLeader()) {

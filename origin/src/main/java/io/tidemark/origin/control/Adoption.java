@@ -1,17 +1,16 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.Point;
-import java.util.regex.Matcher;
-import io.tidemark.api.write.Copy;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.api.seed.AdoptionCost.Furthest;
 import io.tidemark.api.seed.AdoptionCost.Group;
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Epoch;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Health;
+import io.tidemark.core.Point;
 import io.tidemark.core.Role;
 import io.tidemark.core.fleet.HeldState;
 import io.tidemark.origin.fleet.Survey;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +184,10 @@ public final class Adoption {
    * @param taken what a subscriber must have nothing beyond; null if the operator gives that up
    */
   public static Command open(
-      AdoptionCost cost, Survey survey, @Nullable RestorePoint restored, @Nullable HeldState taken) {
+      AdoptionCost cost,
+      Survey survey,
+      @Nullable RestorePoint restored,
+      @Nullable HeldState taken) {
     Stream<Epoch> epochs =
         Stream.concat(
             survey.sightings().values().stream()

@@ -1,7 +1,7 @@
 package io.tidemark.origin.control;
 
-import java.util.List;
 import io.tidemark.origin.control.ControlState.Answer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;

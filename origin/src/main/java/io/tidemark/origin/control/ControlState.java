@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.origin.ledger.Premises;
 import io.tidemark.api.seed.CapturedState;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
@@ -13,6 +12,7 @@ import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.codec.MissingFeatureException;
+import io.tidemark.origin.ledger.Premises;
 import io.tidemark.origin.ledger.ReplicatedState;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

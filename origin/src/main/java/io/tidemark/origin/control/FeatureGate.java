@@ -1,11 +1,10 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.fleet.NodeInfo;
-import java.util.function.Predicate;
-import io.tidemark.core.Majority;
 import io.tidemark.core.Features;
+import io.tidemark.core.Majority;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.fleet.Survey;
@@ -20,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,8 @@ public final class FeatureGate {
    */
   public record TableServer(String name, @Nullable NodeInfo build, Duration silence) {
     boolean holdsBack(String feature) {
-      return silence.compareTo(HEARD_WITHIN) < 0 && (build == null || !build.features().contains(feature));
+      return silence.compareTo(HEARD_WITHIN) < 0
+          && (build == null || !build.features().contains(feature));
     }
   }
 
@@ -153,7 +154,8 @@ public final class FeatureGate {
 
   /** Whether a majority of the voters has it, and none of the others is known to lack it. */
   public boolean suitsVoters(String feature) {
-    return mostHave(feature) && votersLacking(feature).stream().map(standings).allMatch(Objects::isNull);
+    return mostHave(feature)
+        && votersLacking(feature).stream().map(standings).allMatch(Objects::isNull);
   }
 
   /** Whether the table has no version, and waits for that of a backup or of a primary. */
@@ -168,7 +170,8 @@ public final class FeatureGate {
       followedNanos = now;
     }
     Long last = followedNanos;
-    return (last != null && now - last < HEARD_WITHIN.toNanos()) || recoveredWithin.test(HEARD_WITHIN);
+    return (last != null && now - last < HEARD_WITHIN.toNanos())
+        || recoveredWithin.test(HEARD_WITHIN);
   }
 
   private boolean awaitsPrimary() {
@@ -221,13 +224,15 @@ public final class FeatureGate {
         tableServers().stream()
             .filter(server -> server.build != null && server.holdsBack(feature))
             .map(TableServer::name);
-    return Stream.concat(lackingHere(feature).stream()
-        .filter(node -> {
-          Sighting last = sightings.get(node);
-          return origins.contains(node)
-              ? standings.apply(node) != null
-              : last != null && (countsHosts || last.report().node().role() != Role.SUBSCRIBER);
-        }), older);
+    return Stream.concat(
+        lackingHere(feature).stream()
+            .filter(node -> {
+              Sighting last = sightings.get(node);
+              return origins.contains(node)
+                  ? standings.apply(node) != null
+                  : last != null && (countsHosts || last.report().node().role() != Role.SUBSCRIBER);
+            }),
+        older);
   }
 
   /** What the leader is to propose now, in order. */
@@ -330,7 +335,9 @@ public final class FeatureGate {
         lacking.add(name);
       }
     }
-    tableServers().stream().filter(server -> server.holdsBack(feature)).forEach(server -> lacking.add(server.name));
+    tableServers().stream()
+        .filter(server -> server.holdsBack(feature))
+        .forEach(server -> lacking.add(server.name));
     return lacking;
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.origin.ledger;
 
-import java.util.stream.Stream;
 import static io.tidemark.origin.ledger.FeatureLevel.SENDER_HISTORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -37,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns Raft entries into batches, dropping retried writes and assigning positions. */

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
  * What decides whether a table may still be overwritten, or dropped, as the cluster that it follows
  * says. Leaders and routes go by it. The ledger does only under {@code release-5-1}.
  *
- * @param takenOver whether the follower's source is retired, and nothing has been copied since. Release
- *     0.4.1 copied into a table that was in use by then. Such a table has taken over too, and shows
- *     it by having no feed for that source
+ * @param takenOver whether the follower's source is retired, and nothing has been copied since.
+ *     Release 0.4.1 copied into a table that was in use by then. Such a table has taken over too,
+ *     and shows it by having no feed for that source
  * @param shutOut whether, besides, no follower has started since
  * @param hasOwnData whether it has a write or a build that was not copied
  */

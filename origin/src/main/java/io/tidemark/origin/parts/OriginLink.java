@@ -1,11 +1,11 @@
 package io.tidemark.origin.parts;
 
-import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.codec.Decoder;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.core.io.Priority;

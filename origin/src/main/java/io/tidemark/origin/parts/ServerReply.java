@@ -1,12 +1,12 @@
 package io.tidemark.origin.parts;
 
 import io.tidemark.core.Features;
-import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.Node;
 import io.tidemark.core.Shards;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.digest.Digest;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.tables.SweepStep;
@@ -21,7 +21,9 @@ public sealed interface ServerReply {
   int BUILD = 100;
 
   /** That of a server which does not state its own. */
-  NodeInfo FIRST_BUILD = new NodeInfo("0.5.0", null, List.of(Features.TABLES, Features.STRICT_RULES, Features.RELEASE_5));
+  NodeInfo FIRST_BUILD =
+      new NodeInfo(
+          "0.5.0", null, List.of(Features.TABLES, Features.STRICT_RULES, Features.RELEASE_5));
 
   /** The first on a link, and the only one that answers nothing. */
   record Hello(Node server, NodeInfo build) implements ServerReply {}
@@ -111,7 +113,10 @@ public sealed interface ServerReply {
 
   private static @Nullable ServerReply read(int kind, FieldReader in) {
     return switch (kind) {
-      case 1 -> new Hello(Node.read(in), Objects.requireNonNullElse(in.optionalMessage(BUILD, NodeInfo::read), FIRST_BUILD));
+      case 1 ->
+          new Hello(
+              Node.read(in),
+              Objects.requireNonNullElse(in.optionalMessage(BUILD, NodeInfo::read), FIRST_BUILD));
       case 2 -> new Done();
       case 3 -> new Failed(in.string(1));
       case 4 -> new Stands(in.messages(1, PartStatus::read), in.string(2), in.bool(3));

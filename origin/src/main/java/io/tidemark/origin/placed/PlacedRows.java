@@ -1,6 +1,5 @@
 package io.tidemark.origin.placed;
 
-import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
@@ -15,6 +14,7 @@ import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Published;

@@ -1,15 +1,15 @@
 package io.tidemark.origin.placed;
 
-import io.tidemark.origin.control.FeatureGate;
-import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Link;
 import io.tidemark.core.io.Plane;
 import io.tidemark.origin.control.ControlState;
+import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.fleet.Sighting;
 import io.tidemark.origin.parts.Ask;

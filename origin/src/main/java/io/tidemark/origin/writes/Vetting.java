@@ -1,9 +1,7 @@
 package io.tidemark.origin.writes;
 
-import java.util.function.Consumer;
 import io.tidemark.core.Change;
 import io.tidemark.core.Failures;
-import io.tidemark.core.Write;
 import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.io.Loop;
@@ -22,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

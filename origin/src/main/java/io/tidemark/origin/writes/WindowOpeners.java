@@ -1,10 +1,5 @@
 package io.tidemark.origin.writes;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.core.Batch;
@@ -17,7 +12,12 @@ import io.tidemark.core.row.Made;
 import io.tidemark.store.NotReadyException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -80,10 +80,13 @@ final class WindowOpeners {
     /** Takes its next change. */
     void note(Change change, Write write) {
       boolean sets = change.op() != Change.Op.INCREMENT && change.op().setsTags();
-      for (TagCursor tag = change.tags().cursor(); (sets || Made.isOpener(change)) && tag.next(); ) {
+      for (TagCursor tag = change.tags().cursor();
+          (sets || Made.isOpener(change)) && tag.next(); ) {
         if (!sets
-            || (tag.valueLength() > 0 && (change.ttl() != 0 || tag.deadline() != Deadlines.NEVER))) {
-          opened.put(hash(change, tag), (sets ? SET : Made.of(change)) << Integer.SIZE | sender(write));
+            || (tag.valueLength() > 0
+                && (change.ttl() != 0 || tag.deadline() != Deadlines.NEVER))) {
+          opened.put(
+              hash(change, tag), (sets ? SET : Made.of(change)) << Integer.SIZE | sender(write));
         }
       }
     }
@@ -136,7 +139,8 @@ final class WindowOpeners {
 
   private long lastOpener(long hash, Draft own) {
     Long opener = own.opened.get(hash);
-    for (Iterator<Draft> before = proposed.reversed().iterator(); opener == null && before.hasNext(); ) {
+    for (Iterator<Draft> before = proposed.reversed().iterator();
+        opener == null && before.hasNext(); ) {
       opener = before.next().opened.get(hash);
     }
     return opener != null ? opener : count == 0 ? 0 : slots.getAtIndex(JAVA_LONG, find(hash) + 1);

@@ -1,6 +1,5 @@
 package io.tidemark.origin.writes;
 
-import java.util.function.Consumer;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Batch;
 import io.tidemark.core.HeapShare;
@@ -35,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.core.fleet.HeldState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.seed.AdoptionCost;
@@ -11,6 +10,7 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Point;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.fleet.Validity;
 import io.tidemark.net.SystemClock;
@@ -67,7 +67,8 @@ class AdoptionTest {
             history,
             Point.NONE,
             null,
-            0, Health.NONE);
+            0,
+            Health.NONE);
     var node = new Node(name, Role.SUBSCRIBER, "z", "", "").holding(slice);
     fleet.put(name, new Sighting(new Report(node, 0, 1, 1, NODE_INFO, health, "", 0, false), 0));
   }

@@ -1,17 +1,17 @@
 package io.tidemark.origin.ledger;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.core.codec.Decoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Change;
 import io.tidemark.core.Features;
 import io.tidemark.core.Write;
+import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.source.Cursors;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyRulesTest {
   private final TestLedger member =

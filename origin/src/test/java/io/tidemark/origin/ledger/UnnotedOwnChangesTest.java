@@ -21,9 +21,11 @@ class UnnotedOwnChangesTest {
     RestorePoint read = RestorePoint.read(FieldReader.of(old));
     var sources = new Sources();
     sources.coverage("copied").copyPassed(0, 9);
-    assertThat(StandbyState.of(read, sources, new Feeds(), new Handover(), List.of()).hasOwnData()).isFalse();
+    assertThat(StandbyState.of(read, sources, new Feeds(), new Handover(), List.of()).hasOwnData())
+        .isFalse();
 
     sources.coverage("fed").readHere(new Span(0, 0));
-    assertThat(StandbyState.of(read, sources, new Feeds(), new Handover(), List.of()).hasOwnData()).isTrue();
+    assertThat(StandbyState.of(read, sources, new Feeds(), new Handover(), List.of()).hasOwnData())
+        .isTrue();
   }
 }

@@ -1,6 +1,5 @@
 package io.tidemark.origin.parts;
 
-import io.tidemark.core.fleet.NodeInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -11,6 +10,7 @@ import io.tidemark.core.Role;
 import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.codec.MissingFeatureException;
 import io.tidemark.core.digest.Digest;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.core.version.Manifest;
 import io.tidemark.origin.tables.SweepStep;
@@ -52,7 +52,8 @@ class MessagesTest {
 
   private static final List<ServerReply> REPLIES =
       List.of(
-          new ServerReply.Hello(new Node("s", Role.TABLE_SERVER, "z", "s:1", ""), NodeInfo.own(null)),
+          new ServerReply.Hello(
+              new Node("s", Role.TABLE_SERVER, "z", "s:1", ""), NodeInfo.own(null)),
           new ServerReply.Done(),
           new ServerReply.Failed("no"),
           new ServerReply.Stands(

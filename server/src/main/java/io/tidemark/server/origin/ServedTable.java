@@ -1,6 +1,5 @@
 package io.tidemark.server.origin;
 
-import io.tidemark.server.routes.FeatureRoutes;
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog;
@@ -23,7 +22,6 @@ import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.ErasureTimes;
-import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableDefinition;
@@ -44,10 +42,10 @@ import io.tidemark.publish.erasure.Withholder;
 import io.tidemark.publish.work.Job;
 import io.tidemark.publish.work.RoomClaims;
 import io.tidemark.server.routes.AdminRoutes;
-import io.tidemark.server.routes.ControlAnswers;
 import io.tidemark.server.routes.CutRoutes;
 import io.tidemark.server.routes.ErasureRoutes;
 import io.tidemark.server.routes.ExportRoutes;
+import io.tidemark.server.routes.FeatureRoutes;
 import io.tidemark.server.routes.FeedRoutes;
 import io.tidemark.server.routes.Lookups;
 import io.tidemark.server.routes.PastRoutes;
@@ -68,7 +66,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -341,7 +338,11 @@ final class ServedTable {
   private @Nullable String awaitedFeature() {
     return origin.consensus().head() > 0
         ? null
-        : origin.features().imminent().map("the leader to enable the feature "::concat).orElse(null);
+        : origin
+            .features()
+            .imminent()
+            .map("the leader to enable the feature "::concat)
+            .orElse(null);
   }
 
   private void announce(boolean takesBuilds) {

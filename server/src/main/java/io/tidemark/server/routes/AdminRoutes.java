@@ -1,9 +1,8 @@
 package io.tidemark.server.routes;
 
-import io.tidemark.core.fleet.HeldState;
-import java.util.function.LongSupplier;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.core.Features;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.Handler;
@@ -16,7 +15,6 @@ import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.ControlState;
-import io.tidemark.origin.control.FeatureGate;
 import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Rollbacks;
@@ -29,6 +27,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +130,8 @@ public record AdminRoutes(
       }
     }
     ControlAnswers.await(
-        sender(request).propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp ? null : taken())));
+        sender(request)
+            .propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp ? null : taken())));
     return Response.json(cost);
   }
 

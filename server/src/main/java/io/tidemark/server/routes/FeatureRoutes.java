@@ -1,10 +1,10 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.net.tls.Permission;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.node.http.HttpServer;
 import io.tidemark.node.http.Request;
 import io.tidemark.node.http.Response;
-import io.tidemark.net.tls.Permission;
 import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.member.Origin;
 import java.util.List;

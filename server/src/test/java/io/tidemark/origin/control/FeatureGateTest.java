@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.origin.control.FeatureGate.TableServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.tidemark.core.Features;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.codec.MissingFeatureException;
 import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.origin.control.FeatureGate.TableServer;
 import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import java.time.Duration;

@@ -349,7 +349,8 @@ public final class Story implements Clock {
             actor.history,
             Point.NONE,
             actor.memory,
-            actor.drainRequest, Health.NONE);
+            actor.drainRequest,
+            Health.NONE);
     return new Report(
         actor.node,
         actor.place,

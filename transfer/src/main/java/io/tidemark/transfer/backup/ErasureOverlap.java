@@ -1,10 +1,10 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.fleet.HeldState;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.fleet.HeldState;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -73,7 +73,9 @@ record ErasureOverlap(LongPredicate holds, boolean forked, boolean whole, long s
     HeldState start = list.erasureHistory().restored();
     if (start != null && start.logId().equals(backup.logId())) {
       long shared = start.history().sharedPosition(backup.history()).orElse(0);
-      return start.position() <= shared ? new ErasureOverlap(at -> at == 0, false, false, shared) : null;
+      return start.position() <= shared
+          ? new ErasureOverlap(at -> at == 0, false, false, shared)
+          : null;
     }
     start = own.erasureHistory().restored();
     if (start != null && start.logId().equals(list.logId())) {

@@ -1,7 +1,5 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.EpochHistory;
-import io.tidemark.core.fleet.HeldState;
 import io.tidemark.api.erasure.ErasureEvent;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -14,7 +12,9 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.BatchId;
 import io.tidemark.core.Epoch;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Replies;

@@ -1,7 +1,7 @@
 package io.tidemark.transfer.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.stream.Stream;
+
 import io.tidemark.api.erasure.BacklogScreens;
 import io.tidemark.api.erasure.ErasureHistory;
 import io.tidemark.api.erasure.ErasureList;
@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -231,7 +232,10 @@ public record Restoration(
         own.entries()
             .filter(ErasureList.Entry::lifted)
             .flatMap(key -> Stream.ofNullable(given.find(key.hash())))
-            .filter(key -> known == null ? key.position() == 0 && key.lifted() : known.holds().test(key.position()))
+            .filter(key ->
+                known == null
+                    ? key.position() == 0 && key.lifted()
+                    : known.holds().test(key.position()))
             .map(key -> new ErasureList.Entry(key.hash(), 0, true))
             .toList();
     String doubt =

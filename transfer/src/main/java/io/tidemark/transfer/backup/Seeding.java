@@ -1,8 +1,5 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.transfer.Pause;
-import java.io.InterruptedIOException;
-import io.tidemark.core.Catalog;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.seed.CapturedState;
@@ -10,16 +7,19 @@ import io.tidemark.api.seed.LogCursors;
 import io.tidemark.client.RefusedException;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
+import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.table.TableFile;
 import io.tidemark.formats.table.TableOptions;
+import io.tidemark.transfer.Pause;
 import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.TableSpec;
 import io.tidemark.transfer.upload.Upload;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -107,20 +107,25 @@ public final class Seeding {
       String why;
       try {
         table.call(inherit);
-        List<String> enabled = Catalog.fromBytesOrTree(table.call(Call.get("/v1/catalog").retryFor(RETRY))).features();
+        List<String> enabled =
+            Catalog.fromBytesOrTree(table.call(Call.get("/v1/catalog").retryFor(RETRY))).features();
         List<String> lacked = features.stream().filter(each -> !enabled.contains(each)).toList();
         if (lacked.isEmpty()) {
           return;
         }
-        why = "the feature %s is not enabled: `tidemark status` says why, or which origins to upgrade".formatted(lacked.getFirst());
+        why =
+            "the feature %s is not enabled: `tidemark status` says why, or which origins to upgrade"
+                .formatted(lacked.getFirst());
       } catch (RefusedException e) {
         if (!e.code().equals("feature_disabled")) {
           throw e;
         }
-        why = e.getMessage();
+        why = String.valueOf(e.getMessage());
       }
       if (!said.equals(why)) {
-        progress.accept("waiting, as the table's former cluster has a feature that this one needs first, and " + why);
+        progress.accept(
+            "waiting, as the table's former cluster has a feature that this one needs first, and "
+                + why);
       }
       said = why;
     }

@@ -1,7 +1,5 @@
 package io.tidemark.transfer.backup;
 
-import java.util.Objects;
-import java.util.List;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.client.http.Call;
@@ -13,9 +11,10 @@ import io.tidemark.transfer.Replies;
 import io.tidemark.transfer.TableSpec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** What the subscribers of a lost cluster tell its successor. They may know more than a backup. */
 public final class Survivors {
@@ -48,11 +47,16 @@ public final class Survivors {
    * @param given those that the operator has named
    */
   public static void requireErasures(AdoptionCost heard, Backup backup, List<GivenErasures> given) {
-    List<ErasureList> lists = given.stream().map(GivenErasures::list).filter(Objects::nonNull).toList();
+    List<ErasureList> lists =
+        given.stream().map(GivenErasures::list).filter(Objects::nonNull).toList();
     for (AdoptionCost.Erasure erasure : heard.erasures()) {
       // Where neither is of its log, the operator's word that the list is the newest must do.
-      boolean comparable = erasure.logId().equals(backup.logId()) || lists.stream().anyMatch(list -> list.logId().equals(erasure.logId()));
-      if (comparable ? !isIn(erasure, backup) && lists.stream().noneMatch(list -> isIn(erasure, list)) : lists.isEmpty()) {
+      boolean comparable =
+          erasure.logId().equals(backup.logId())
+              || lists.stream().anyMatch(list -> list.logId().equals(erasure.logId()));
+      if (comparable
+          ? !isIn(erasure, backup) && lists.stream().noneMatch(list -> isIn(erasure, list))
+          : lists.isEmpty()) {
         throw new Failure(
             "erased keys of the table %s could come back: the subscriber %s has applied an erasure, at position %d, that %s. Give --erasures a backup or list from the origins that was taken since. If there is none, add --forget-erasures, and erase those keys again"
                 .formatted(
@@ -71,14 +75,24 @@ public final class Survivors {
   private static boolean isIn(AdoptionCost.Erasure erasure, ErasureList list) {
     var noted = list.erasureHistory();
     ErasureList.Followed copied = list.followed();
-    return isIn(erasure, list.logId(), EpochHistory.ofChange(noted.epochs(), list.position()), list.position())
+    return isIn(
+            erasure,
+            list.logId(),
+            EpochHistory.ofChange(noted.epochs(), list.position()),
+            list.position())
         || (copied != null
-            && isIn(erasure, copied.logId(), EpochHistory.ofChange(noted.followedEpochs(), copied.through()), copied.through()));
+            && isIn(
+                erasure,
+                copied.logId(),
+                EpochHistory.ofChange(noted.followedEpochs(), copied.through()),
+                copied.through()));
   }
 
-  private static boolean isIn(AdoptionCost.Erasure erasure, UUID log, EpochHistory history, long position) {
+  private static boolean isIn(
+      AdoptionCost.Erasure erasure, UUID log, EpochHistory history, long position) {
     // A host's history may end before the cursors by which it knows of the erasure.
     EpochHistory applied = erasure.history().reaching(0, erasure.position());
-    return erasure.logId().equals(log) && erasure.position() <= history.sharedPosition(applied).orElse(position);
+    return erasure.logId().equals(log)
+        && erasure.position() <= history.sharedPosition(applied).orElse(position);
   }
 }

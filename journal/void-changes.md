@@ -24,4 +24,12 @@ One replay is enough, as `--over-builds` only skips the versions that raise a do
 
 The past does not keep the chain with which a version was committed. That would have changed the ledger, and what erasure must reach. A version that was stored afresh during its rollout is read from its delta instead. One that has none acts at its snapshot, which names more tags and gives no wrong one.
 
-It assumes that a job which left a tag as it read it has copied it, and derived no other tag from it.
+## What stays open
+
+A job that read a void change and was published before the revert may have worked other tags out from it, in that row or any other. The revert leaves those, and names none. `DerivedTagsTest` shows it, and is expected to fail.
+
+Naming every tag that such a job changed in a row with a pending change was weighed, and not built. It would still miss other rows. And as a nightly job changes most rows, nearly every revert across a night would end with `NOT MENDED`, and `--over-builds` would take that night out of those rows.
+
+## The test
+
+`RevertStoriesTest` plays writers, overlapping jobs, merges, rollbacks and reverts, and compares each tag with the same story told without the reverted changes. Its definition of the right table was ported from a model that preceded this code. It has no deadlines, failovers or moved tables.

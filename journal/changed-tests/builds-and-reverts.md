@@ -9,3 +9,4 @@
 | `BuildAfterRevertTest` expected a refusal for a job that lacks reverted changes, and none for one that read them | The first must be published with exactly its own rows, and the second is refused | It has the same kinds of bad change, and compares the whole table |
 | `wrong_tags.py` expected a job from before the bad changes to need `--force=revert` | It must pass with no flag | A right job may no longer be refused |
 | `revert_that_changes_no_row.py` took the job's score or a refusal | Takes only the score | Stricter |
+| `revert_under_load.py` read the changes with `log` | Reads them as a copy, since `log` now leaves reverted ones out | It sees the same changes as before, and so decides for itself which are bad |

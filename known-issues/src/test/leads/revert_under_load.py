@@ -90,7 +90,9 @@ def main():
     for thread in writers:
         thread.join()
 
-    log = [json.loads(line) for line in c.cli("log", "--after", 0, "--positions", quiet=True).stdout.splitlines()]
+    # Only a copy has the reverted changes too.
+    whole = c.leader().call("/v1/log?after=0&positions=true&copy=true", t=60)[1]
+    log = [json.loads(line) for line in whole.splitlines()]
     good = [each for each in log if not each.get("writer", "").startswith("etl")]
     replay(rows, [each for each in good if each["position"] <= cut])
     replay(rows, [{"op": "set_tags", "key": key, "tags": tags} for key, tags in scores.items()])

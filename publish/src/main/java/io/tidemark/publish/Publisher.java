@@ -7,6 +7,7 @@ import io.tidemark.core.version.VersionChain;
 import io.tidemark.net.FileTrees;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.NotAllowedException;
+import io.tidemark.origin.control.Past;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.Rebuilder;
 import io.tidemark.origin.control.Terms;
@@ -31,9 +32,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,13 +135,23 @@ public final class Publisher implements Rebuilder, AutoCloseable {
     job.await(site.versions().sync());
     try (var lease = new LogLease(site, job)) {
       VersionHistory history = site.versions().history();
-      VersionChain chain = history.get(terms.rollbackOf()).map(Published::chain).orElse(null);
-      if (chain == null || chain.snapshot().position() < lease.after()) {
-        throw new NotAllowedException(
-            "version_gone",
-            "version " + terms.rollbackOf() + " is no longer kept: publish its table again");
-      }
-      try (var crew = new Crew(site, job)) {
+      VersionChain chain =
+          Stream.concat(
+                  history.get(terms.rollbackOf()).map(Published::chain).stream(),
+                  site.versions().past().eras().reversed().stream()
+                      .filter(era -> era.version() == terms.rollbackOf())
+                      .map(Past.Era::chain))
+              .filter(stored -> stored.snapshot().position() >= lease.after())
+              .findFirst()
+              .orElseThrow(() ->
+                  new NotAllowedException(
+                      "version_gone",
+                      "version "
+                          + terms.rollbackOf()
+                          + " is no longer kept: publish its table again"));
+      boolean ofThePast = history.get(terms.rollbackOf()).map(Published::chain).isEmpty();
+      try (var _ = ofThePast ? LogLease.forChains(site, List.of(chain), job) : null;
+          var crew = new Crew(site, job)) {
         return new Rollback(crew, number, terms, chain, job).commit();
       }
     }

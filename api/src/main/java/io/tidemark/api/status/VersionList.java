@@ -14,7 +14,7 @@ public record VersionList(List<Entry> versions, Instant now) {
   /**
    * One version.
    *
-   * @param snapshotPosition null, like {@code snapshotBytes}, once it can no longer be restored
+   * @param snapshotPosition null, like {@code snapshotBytes}, once at most the past holds it
    * @param snapshotBytes those of its whole chain
    * @param deltaBytes of its smallest delta that is still kept
    * @param commit its point, which tells it from a lost version with its number; null before 0.4.0

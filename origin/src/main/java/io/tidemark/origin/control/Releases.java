@@ -266,6 +266,11 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
    * @param wanted 0 for the previous one
    */
   public Published rollbackTarget(long wanted) {
+    return rollbackTarget(wanted, Past.NONE);
+  }
+
+  /** The same, which may also be one that only the past still holds. */
+  Published rollbackTarget(long wanted, Past past) {
     Published target = wanted == 0 ? previous() : history.get(wanted).orElse(null);
     if (target == null) {
       throw new NotAllowedException(
@@ -274,7 +279,8 @@ public record Releases(VersionHistory history, @Nullable Wave wave) {
               ? "there is no earlier version to go back to"
               : "there is no version %d: see 'tidemark versions'".formatted(wanted));
     }
-    if (target.snapshot() == null) {
+    if (target.snapshot() == null
+        && past.eras().stream().noneMatch(era -> era.version() == target.number())) {
       throw new NotAllowedException(
           "version_gone",
           "version %d can no longer be restored, as its snapshot or the log since has been cleaned up: publish that table again"

@@ -67,7 +67,7 @@ public final class Rollbacks {
           "rollback_running", "another rollback is being built: see 'tidemark versions' shortly");
     }
     long wanted = to != 0 ? to : targets.getOrDefault(id, 0L);
-    long target = control.releases().rollbackTarget(wanted).number();
+    long target = control.releases().rollbackTarget(wanted, control.past()).number();
     targets.putLast(id, target);
     if (targets.size() > REMEMBERED) {
       targets.pollFirstEntry();

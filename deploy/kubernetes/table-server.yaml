@@ -19,6 +19,8 @@ spec:
   serviceName: tidemark-table-server
   # A server that starts may need the others.
   podManagementPolicy: Parallel
+  # A rolling update would take a second server down while one is away, which stops builds. Use roll-origins.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: tidemark-table-server}
   template:

@@ -7,6 +7,7 @@ import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
 import io.tidemark.core.Change;
+import io.tidemark.core.Features;
 import io.tidemark.net.FileTrees;
 import io.tidemark.node.NodeOptions;
 import io.tidemark.server.tables.TableServerNode;
@@ -22,6 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A placed table through the commands, on real sockets and files. */
 class PlacedTableTest extends TableStory {
@@ -309,6 +312,69 @@ class PlacedTableTest extends TableStory {
 
     assertThat(value(origin, "default")).isEqualTo("2");
     assertThat(run("table", "list", "--json").json().at("/tables/0/placed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void checkNamesAServerThatHasLeftUntilItIsForgotten() throws Exception {
+    start("s1", "s2", "s3");
+    run("table", "create", "caps", "--placed", "--no-builds");
+    put("caps", "secret");
+    await()
+        .atMost(LIMIT)
+        .until(
+            () -> run("status", "--json", "--table", "caps").out().contains(Features.RELEASE_5_1));
+    assertThat(origin.run("forget", "s1").err()).contains("still answers or has parts");
+    servers.remove("s1").close();
+    start("s4");
+    await().atMost(LIMIT).until(() -> run("table-servers", "list").out().contains("s4"));
+    assertThat(run("table-servers", "remove", "s1").out()).contains("its disk may still have rows");
+    assertThat(origin.run("check", "--table", "caps").out()).doesNotContain("server s1");
+
+    write("caps", List.of(Change.erase("k")));
+
+    awaitCheck("the table server s1 is silent, and its disk may keep erased rows");
+    run("forget", "s1");
+    assertThat(origin.run("check", "--table", "caps").out()).doesNotContain("server s1");
+  }
+
+  private List<Path> folders(String server) throws IOException {
+    try (var all = Files.list(dir.resolve(server).resolve("tables"))) {
+      return all.toList();
+    }
+  }
+
+  @ParameterizedTest(name = "the backup lacks a change: {0}")
+  @ValueSource(booleans = {false, true})
+  void checkNamesTheFormerLogsFoldersUntilAdoptDeletesThem(boolean lacks) throws Exception {
+    start("s1", "s2", "s3");
+    run("publish", build("1"), "--at", 0);
+    run("table", "place", "default");
+    write("default", List.of(Change.increment("k", "v", 1)));
+    run("backup", "--to", dir.resolve("backup"));
+    if (lacks) {
+      put("default", "later");
+      assertThat(value(origin, "default")).isEqualTo("later");
+    }
+    Path former = folders("s1").getFirst();
+    origin.close();
+    origin = origin.replacedBy(dir.resolve("empty"));
+    run("restore", "--from", dir.resolve("backup"));
+    await()
+        .atMost(LIMIT)
+        .untilAsserted(
+            () -> assertThat(origin.run("check").out()).contains("s1, s2, s3", "former log"));
+
+    if (lacks) {
+      assertThat(origin.run("adopt").err()).contains("nothing was done", "--give-up");
+      assertThat(former).exists();
+      run("adopt", "--give-up");
+    } else {
+      run("adopt");
+    }
+
+    await().atMost(LIMIT).untilAsserted(() -> assertThat(former).doesNotExist());
+    assertThat(folders("s1")).hasSize(1);
+    assertThat(value(origin, "default")).isEqualTo("2");
   }
 
   @Test

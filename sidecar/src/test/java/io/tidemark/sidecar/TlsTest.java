@@ -256,15 +256,15 @@ class TlsTest {
             Grant.RELAY,
             " READ",
             Grant.TABLE_SERVER,
-            " READ",
+            " READ SERVE",
             Grant.WRITE,
             " WRITE",
             Grant.PUBLISH,
             " READ PUBLISH",
             Grant.ADMIN,
-            " READ WRITE PUBLISH ADMIN",
+            " READ WRITE PUBLISH ADMIN SERVE",
             Grant.ORIGIN,
-            " READ WRITE PUBLISH ADMIN");
+            " READ WRITE PUBLISH ADMIN SERVE");
     for (Grant grant : Grant.values()) {
       assertThat(permissions(as(grant), server))
           .as("%s", grant)

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     even one that is away or loading. One of release 0.4.1 would not, so {@code release-5} must
  *     have shut those out. Origins of that release leave this null
  * @param erasures the latest that a subscriber has applied, for each group that has any
+ * @param tableServers those that keep the folder of a former log
+ * @param serversWithMore those of them that have, or may have, what this log was not seeded with
  */
 public record AdoptionCost(
     UUID logId,
@@ -30,9 +32,28 @@ public record AdoptionCost(
     List<Group> groups,
     long completeInMs,
     @Nullable Boolean sparesUnheard,
-    List<Erasure> erasures) {
+    List<Erasure> erasures,
+    List<String> tableServers,
+    List<String> serversWithMore) {
   public AdoptionCost {
     erasures = Objects.requireNonNullElse(erasures, List.of()); // Before release 0.5.1.
+    tableServers = Objects.requireNonNullElse(tableServers, List.of());
+    serversWithMore = Objects.requireNonNullElse(serversWithMore, List.of());
+  }
+
+  public AdoptionCost withServers(List<String> all, List<String> withMore) {
+    return new AdoptionCost(
+        logId,
+        subscribers,
+        changesGivenUp,
+        onNewerVersion,
+        furthest,
+        groups,
+        completeInMs,
+        sparesUnheard,
+        erasures,
+        all,
+        withMore);
   }
 
   /** Why there is no adoption without {@code --give-up} unless {@link #sparesUnheard}. */

@@ -39,7 +39,7 @@ public final class AdoptCommand extends TablesAction {
   @Option(
       names = "--give-up",
       description =
-          "Go ahead although subscribers have, or may have, changes that this table lacked.")
+          "Go ahead although subscribers or table servers have, or may have, changes that this table lacked.")
   boolean giveUp;
 
   @Override
@@ -66,11 +66,23 @@ public final class AdoptCommand extends TablesAction {
           answer,
           giveUp || answer.path("subscribers").asInt() > 0
               ? "Adoption is open, and closes by itself."
-              : "No adoption was opened. Run this again when any that are away have returned.");
+              : !answer.path("table_servers").isEmpty()
+                  ? "The table servers delete their former folders. Run this again when any nodes that are away have returned."
+                  : "No adoption was opened. Run this again when any that are away have returned.");
     }
   }
 
   private static List<String> words(AdoptionCost cost) {
+    var lines = new ArrayList<>(ofSubscribers(cost));
+    if (!cost.tableServers().isEmpty()) {
+      lines.add(
+          "The table servers %s would delete a former log's folder, and %d of them may have more than the backup."
+              .formatted(String.join(", ", cost.tableServers()), cost.serversWithMore().size()));
+    }
+    return lines;
+  }
+
+  private static List<String> ofSubscribers(AdoptionCost cost) {
     if (cost.subscribers() == 0) {
       return List.of(
           "No subscriber of a former log is heard from.",

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     description =
-        "Stop counting silent relays and subscribers, in every table unless some are named. One counts again if it reports.",
+        "Stop counting silent relays, subscribers and former table servers, in every table unless some are named. One counts again if it reports.",
     footer = {
       "",
       "Examples:",

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,6 +29,9 @@ import picocli.CommandLine.Parameters;
     })
 public final class TableServersCommand extends Action {
   private static final Duration PAUSE = Duration.ofMillis(500);
+
+  /** How long it waits for a server that has no part left to delete its chunks. */
+  private static final Duration EMPTYING = Duration.ofMinutes(2);
 
   enum Verb {
     LIST,
@@ -81,7 +85,7 @@ public final class TableServersCommand extends Action {
                 .mapToInt(each -> each.groups().size())
                 .sum();
         if (left == 0) {
-          return list;
+          return awaitEmpty(origins, server, list);
         } else if (left != said) {
           progress("waiting for the others to copy %d groups".formatted(left));
           said = left;
@@ -92,6 +96,28 @@ public final class TableServersCommand extends Action {
         }
       }
     }
+  }
+
+  /** Its parts are safe by now, so this is no reason to fail. */
+  private TableServerList awaitEmpty(Origins origins, String server, TableServerList moved) {
+    TableServerList list = moved;
+    long end = System.nanoTime() + EMPTYING.toNanos();
+    while (keepingRows(list, server).anyMatch(each -> each.problem() == null)
+        && System.nanoTime() < end) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+      list = ask(origins, Call.get(TableServerList.PATH));
+    }
+    if (keepingRows(list, server).findAny().isPresent()) {
+      progress(
+          "its disk may still have rows: if you stop it now, destroy that, and run `tidemark forget %s`"
+              .formatted(server));
+    }
+    return list;
+  }
+
+  private static Stream<TableServerList.Server> keepingRows(TableServerList list, String server) {
+    return list.servers().stream()
+        .filter(each -> each.name().equals(server) && Boolean.TRUE.equals(each.keepsRows()));
   }
 
   private static String describe(TableServerList list) {

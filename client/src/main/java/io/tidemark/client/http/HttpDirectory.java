@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -207,8 +208,8 @@ public final class HttpDirectory implements Directory {
         firstOf(origins.successorsAndAnnounced(table), urls -> send(urls, call), failure));
   }
 
-  /** Calls every origin of the catalog at once, for them to hear of the caller. */
-  public void callEachOrigin(String path) {
+  /** Asks every origin of the catalog at once, and passes on the answers of those that give one. */
+  public void askEachOrigin(Call call, Consumer<byte[]> answers) {
     var _ =
         get(LOOKUP.target())
             .thenApply(Catalog::fromBytesOrTree)
@@ -216,7 +217,7 @@ public final class HttpDirectory implements Directory {
                 catalog.nodes(Role.ORIGIN).stream()
                     .map(Node::http)
                     .filter(url -> !url.isEmpty())
-                    .forEach(url -> send(List.of(url), once(path))));
+                    .forEach(url -> send(List.of(url), once(call)).thenAccept(answers)));
   }
 
   /** Asks all of the given relays at once. */
@@ -225,7 +226,11 @@ public final class HttpDirectory implements Directory {
   }
 
   private static Call once(String path) {
-    return Call.get(path).patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
+    return once(Call.get(path));
+  }
+
+  private static Call once(Call call) {
+    return call.patience(Duration.ofSeconds(3)).retryFor(Duration.ZERO);
   }
 
   /** A relay may be left on a dead log, so its word never leads a node from the log it holds. */

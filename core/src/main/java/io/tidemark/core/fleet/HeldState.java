@@ -48,7 +48,7 @@ public record HeldState(
   }
 
   /** Whether the other is known to have all of its changes and builds. */
-  boolean isWithin(HeldState other) {
+  public boolean isWithin(HeldState other) {
     return changesBeyond(other).orElse(1) == 0 && !hasBuildBeyond(other);
   }
 

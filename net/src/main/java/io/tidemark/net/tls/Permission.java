@@ -22,7 +22,9 @@ public enum Permission {
   /** Cuts and new versions. */
   PUBLISH(Grant.PUBLISH, Grant.ADMIN, Grant.ORIGIN),
   /** Steering rollouts, rolling back, forgetting and adopting. */
-  ADMIN(Grant.ADMIN, Grant.ORIGIN);
+  ADMIN(Grant.ADMIN, Grant.ORIGIN),
+  /** Saying what is on a table server's disk. */
+  SERVE(Grant.TABLE_SERVER, Grant.ADMIN, Grant.ORIGIN);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of makes an immutable set.
   private final Set<Grant> holders;

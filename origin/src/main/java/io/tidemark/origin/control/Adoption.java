@@ -69,7 +69,9 @@ public final class Adoption {
         groups,
         Math.max(0, ALL_HEARD.minus(survey.listened()).toMillis()),
         spares,
-        alike.stream().flatMap(Adoption::lastErasure).toList());
+        alike.stream().flatMap(Adoption::lastErasure).toList(),
+        List.of(),
+        List.of());
   }
 
   /** The most changes that any of them has and the backup lacks; null if that cannot be told. */

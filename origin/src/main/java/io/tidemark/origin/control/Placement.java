@@ -28,13 +28,19 @@ import org.jspecify.annotations.Nullable;
  * @param nodes by name, each server that a part names
  * @param removed the servers that an operator has taken out, which are given no part until they
  *     have been stopped
+ * @param former by name, the servers that have no part left, but whose disks may still have rows
  */
 public record Placement(
-    long revision, List<Part> parts, Map<String, Node> nodes, Set<String> removed, Phase phase) {
+    long revision,
+    List<Part> parts,
+    Map<String, Node> nodes,
+    Set<String> removed,
+    Phase phase,
+    Map<String, Node> former) {
   public static final int PARTS = 16;
   public static final int COPIES = 3;
   public static final Placement NONE =
-      new Placement(0, List.of(), Map.of(), Set.of(), Phase.AS_CREATED);
+      new Placement(0, List.of(), Map.of(), Set.of(), Phase.AS_CREATED, Map.of());
 
   /** How far a table that the origins held has moved to table servers. Each leads to the next. */
   public enum Phase {
@@ -111,17 +117,34 @@ public record Placement(
   public Placement then(List<Part> next, Function<String, Node> known) {
     var named = new TreeMap<String, Node>();
     next.stream().flatMap(Part::holders).forEach(name -> named.computeIfAbsent(name, known));
-    return new Placement(revision + 1, List.copyOf(next), named, removed, phase);
+    var left = new TreeMap<>(former);
+    left.keySet().removeAll(named.keySet());
+    return new Placement(revision + 1, List.copyOf(next), named, removed, phase, left);
+  }
+
+  /** The same revision, which remembers the servers that only the one before names. */
+  public Placement remembering(Placement before) {
+    var left = new TreeMap<>(former);
+    left.putAll(before.nodes);
+    left.keySet().removeAll(nodes.keySet());
+    return new Placement(revision, parts, nodes, removed, phase, left);
+  }
+
+  /** The next revision, in which these are no longer among the {@link #former} servers. */
+  public Placement forgetting(Collection<String> servers) {
+    var left = new TreeMap<>(former);
+    servers.forEach(left::remove);
+    return new Placement(revision + 1, parts, nodes, removed, phase, left);
   }
 
   /** The next revision, in which these servers are to have no part. */
   public Placement without(Collection<String> servers) {
-    return new Placement(revision + 1, parts, nodes, new TreeSet<>(servers), phase);
+    return new Placement(revision + 1, parts, nodes, new TreeSet<>(servers), phase, former);
   }
 
   /** The next revision, in this phase. */
   public Placement in(Phase next) {
-    return new Placement(revision + 1, parts, nodes, removed, next);
+    return new Placement(revision + 1, parts, nodes, removed, next, former);
   }
 
   /** For the catalog: each server, once for each part that it has. */
@@ -175,17 +198,23 @@ public record Placement(
         .messages(2, parts, Part::write)
         .messages(3, nodes.values(), Node::write)
         .strings(4, removed)
-        .constant(5, phase);
+        .constant(5, phase)
+        .messages(6, former.values(), Node::write);
   }
 
   static Placement read(FieldReader in) {
-    var nodes = new TreeMap<String, Node>();
-    in.messages(3, Node::read).forEach(node -> nodes.put(node.name(), node));
     return new Placement(
         in.uint(1),
         in.messages(2, Part::read),
-        nodes,
+        readNodes(in, 3),
         new TreeSet<>(in.strings(4)),
-        in.constant(5, Phase.values()));
+        in.constant(5, Phase.values()),
+        readNodes(in, 6));
+  }
+
+  private static Map<String, Node> readNodes(FieldReader in, int field) {
+    var nodes = new TreeMap<String, Node>();
+    in.messages(field, Node::read).forEach(node -> nodes.put(node.name(), node));
+    return nodes;
   }
 }

@@ -1,15 +1,22 @@
 package io.tidemark.origin.parts;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.core.Catalog;
+import io.tidemark.core.EpochHistory;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Problem;
+import io.tidemark.core.fleet.HeldState;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Placement;
+import io.tidemark.origin.control.Published;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +40,10 @@ final class HeldParts {
   private final Map<Integer, HeldPart> parts = new ConcurrentSkipListMap<>();
   private volatile Ask.@Nullable Follow followed;
   private volatile Control control = Control.EMPTY;
+  private volatile boolean empty;
+
+  /** See {@link Overview#spare}. */
+  private Set<ChunkId> spare = Set.of();
 
   HeldParts(TableServer.Loops loops, String self, PartFeeds feeds, PartRoom room, Bulk bulk) {
     this.loops = loops;
@@ -53,6 +64,7 @@ final class HeldParts {
     Ask.Follow before = followed;
     if (before != null && next.history().forksFrom(before.history())) {
       kept.fork();
+      spare = Set.of();
       // Version numbers may now stand for other rows.
       List.copyOf(parts.keySet()).forEach(this::drop);
     } else if (before != null && !isLater(next, before)) {
@@ -73,8 +85,8 @@ final class HeldParts {
     if (followed == null) {
       return;
     }
-    kept.follow(control);
     List<Integer> wanted = wanted();
+    kept.follow(control, wanted.isEmpty() && parts.isEmpty(), spare);
     List<Integer> before = List.copyOf(parts.keySet());
     before.stream().filter(index -> !wanted.contains(index)).forEach(this::drop);
     wanted.stream().filter(this::isOwn).forEach(index -> parts.computeIfAbsent(index, this::open));
@@ -90,6 +102,10 @@ final class HeldParts {
     }
     feeds.keepOnly(wanted);
     parts.values().forEach(HeldPart::follow);
+    empty = kept.isEmpty() && feeds.isEmpty();
+    if (!wanted.isEmpty()) {
+      spare = Set.of();
+    }
   }
 
   private List<Integer> wanted() {
@@ -155,9 +171,16 @@ final class HeldParts {
             .toList();
     if (follows(epoch)) {
       readiness.review(control, standings, ask.others(), room.isKnownToBeFull());
+      Overview others = ask.others();
+      // An origin that hears fewer of the servers knows of less that is spare.
+      if (others != null
+          && others.revision() == control.roster().placement().revision()
+          && !others.spare().isEmpty()) {
+        spare = others.spare();
+      }
     }
     return new ServerReply.Stands(
-        standings, Objects.requireNonNullElse(problem(), ""), room.isFull());
+        standings, Objects.requireNonNullElse(problem(), ""), room.isFull(), empty);
   }
 
   /** Safe on any thread, as are the methods below. */
@@ -172,10 +195,41 @@ final class HeldParts {
             parts.values().stream()
                 .flatMap(part -> part.feed.problems().stream())
                 .map(Problem::text),
-            parts.values().stream().flatMap(part -> Stream.ofNullable(part.tables.problem())))
+            parts.values().stream().flatMap(part -> Stream.ofNullable(part.tables.problem())),
+            Stream.ofNullable(room.problem()))
         .flatMap(each -> each)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Whether its folder is known to have no row. */
+  boolean isEmpty() {
+    return empty;
+  }
+
+  /** How far the furthest part has come; empty if none has opened. */
+  Optional<HeldState> furthest() {
+    long version =
+        control.history().inService().stream()
+            .filter(each -> !each.status().stopped())
+            .mapToLong(Published::number)
+            .max()
+            .orElse(0);
+    return parts.values().stream()
+        .flatMap(part ->
+            Stream.ofNullable(part.feed.catalog())
+                .map(catalog -> stateAt(catalog, version, part.feed.head())))
+        .max(Comparator.comparingLong(HeldState::position))
+        .filter(state -> state.position() >= 0);
+  }
+
+  private static HeldState stateAt(Catalog catalog, long version, long head) {
+    EpochHistory made = catalog.history();
+    return new HeldState(
+        catalog.logId(),
+        made.reaching(made.index(), Math.max(made.position(), head)),
+        version,
+        head);
   }
 
   Collection<HeldPart> all() {

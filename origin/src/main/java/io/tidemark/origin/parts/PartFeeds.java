@@ -76,6 +76,10 @@ final class PartFeeds {
     use.whenCompleteAsync((_, _) -> busy.remove(part), loops.control().loop());
   }
 
+  boolean isEmpty() {
+    return onDisk.isEmpty();
+  }
+
   /** Deletes the log of all other parts, which may hold erased rows. */
   void keepOnly(Collection<Integer> parts) {
     for (int part : List.copyOf(onDisk)) {

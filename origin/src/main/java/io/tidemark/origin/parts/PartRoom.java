@@ -4,6 +4,7 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Control;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** One table's use of its server's {@link Capacity}. On the control loop. */
 final class PartRoom {
@@ -19,6 +20,7 @@ final class PartRoom {
   private boolean measuring;
   private boolean measured;
   private boolean closed;
+  private volatile @Nullable String problem;
 
   PartRoom(Env env, Disk disk, Capacity capacity) {
     this.env = env;
@@ -46,8 +48,19 @@ final class PartRoom {
             measured = true;
             measureAtNanos = env.clock().nanos() + MEASURE_EVERY_NANOS;
             freeDiskBytes = failure == null ? free : 0;
+            long wanted = ServerRows.RESERVE_BYTES + need.parts() * need.snapshotBytes();
+            problem =
+                need.parts() == 0 || freeDiskBytes >= wanted
+                    ? null
+                    : "its disk has %d MiB free, and needs %d MiB for the next version"
+                        .formatted(freeDiskBytes >> 20, wanted >> 20);
           });
     }
+  }
+
+  /** Null unless its disk is too full to build on. Safe on any thread. */
+  @Nullable String problem() {
+    return problem;
   }
 
   boolean claim() {

@@ -32,8 +32,12 @@ public sealed interface ServerReply {
 
   record Failed(String reason) implements ServerReply {}
 
-  /** {@code problem} is empty if it has none. One that is {@code full} joins no further part. */
-  record Stands(List<PartStatus> parts, String problem, boolean full) implements ServerReply {}
+  /**
+   * {@code problem} is empty if it has none. One that is {@code full} joins no further part. One
+   * that is {@code empty} has no row of the table on its disk.
+   */
+  record Stands(List<PartStatus> parts, String problem, boolean full, boolean empty)
+      implements ServerReply {}
 
   record Found(List<FoundRow> rows) implements ServerReply {}
 
@@ -89,7 +93,10 @@ public sealed interface ServerReply {
           out.message(
               4,
               to ->
-                  to.messages(1, m.parts, PartStatus::write).string(2, m.problem).bool(3, m.full));
+                  to.messages(1, m.parts, PartStatus::write)
+                      .string(2, m.problem)
+                      .bool(3, m.full)
+                      .bool(4, m.empty));
       case Found m -> out.message(5, to -> to.messages(1, m.rows, FoundRow::write));
       case Swept m -> out.message(6, to -> to.uint(1, m.step.endShard()).bool(2, m.step.frees()));
       case Paused m -> out.message(7, to -> to.uint(1, m.position).uint(2, m.seconds));
@@ -119,7 +126,7 @@ public sealed interface ServerReply {
               Objects.requireNonNullElse(in.optionalMessage(BUILD, NodeInfo::read), FIRST_BUILD));
       case 2 -> new Done();
       case 3 -> new Failed(in.string(1));
-      case 4 -> new Stands(in.messages(1, PartStatus::read), in.string(2), in.bool(3));
+      case 4 -> new Stands(in.messages(1, PartStatus::read), in.string(2), in.bool(3), in.bool(4));
       case 5 -> new Found(in.messages(1, FoundRow::read));
       case 6 -> new Swept(new SweepStep(in.upTo(1, Shards.COUNT), in.bool(2)));
       case 7 -> new Paused(in.uint(1), in.uint(2));

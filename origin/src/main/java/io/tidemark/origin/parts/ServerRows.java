@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a table server has of one placed table, as its builds use it. Safe on any thread. */
 public interface ServerRows {
+  /** What a build leaves free on its disk. */
+  long RESERVE_BYTES = 256 << 20;
+
   /** One part's excerpts of the log. */
   interface PartLog {
     /** Null before the first. */

@@ -8,6 +8,7 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Node;
 import io.tidemark.core.Shards;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import io.tidemark.origin.control.Placement;
@@ -128,6 +129,16 @@ public final class TableServer implements ServerRows {
   /** The first thing that is wrong with it; null if nothing is. */
   public @Nullable String problem() {
     return Optional.ofNullable(catalog.problem()).orElseGet(parts::problem);
+  }
+
+  /** Whether its folder is known to have no row. */
+  public boolean isEmpty() {
+    return parts.isEmpty();
+  }
+
+  /** How far the furthest of its parts has come; empty if that is not known. */
+  public Optional<HeldState> furthest() {
+    return parts.furthest();
   }
 
   /** How many it holds. */

@@ -96,13 +96,19 @@ public final class PlacedRows implements TableRows, RemoteRows {
     Control control = state.control();
     List<Long> marks = log.marks();
     Set<ChunkId> gone = gone(control);
+    Set<ChunkId> spare = stored.spare(control);
     for (ServerLink server : servers.all()) {
+      Placement placement = control.roster().placement();
       var others =
-          new Overview(control.roster().placement().revision(), servers.silentFor(server), gone);
+          new Overview(
+              placement.revision(),
+              servers.silentFor(server),
+              gone,
+              placement.nodes().containsKey(server.node.name()) ? Set.of() : spare);
       server.poll(new Ask.Report(log.head(), marks, tally.partBytes(), others), this::tallySoon);
     }
     tallySoon();
-    stored.shedSpare(control);
+    stored.shed(spare);
   }
 
   /** See {@link PartStatus#hasAll}. */

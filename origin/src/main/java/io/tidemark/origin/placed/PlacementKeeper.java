@@ -1,5 +1,6 @@
 package io.tidemark.origin.placed;
 
+import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Clock;
 import io.tidemark.core.version.ChunkId;
@@ -68,9 +69,19 @@ public final class PlacementKeeper {
             (name, part) -> hasAll(name, part, retained, gone) && !mayBeBuilding(control, part));
     return placer
         .next()
+        .map(next -> state.features().contains(Features.RELEASE_5_1) ? next.remembering(now) : next)
+        .or(() -> forgetEmptied(now))
         .<Command>map(next -> new Command.Place(next, List.copyOf(retained)))
         .or(() ->
             now.phase() == Placement.Phase.COPYING ? handOver(control) : releaseLost(control));
+  }
+
+  private Optional<Placement> forgetEmptied(Placement now) {
+    List<String> emptied =
+        now.former().keySet().stream()
+            .filter(name -> servers.heard(name).filter(ServerLink::isEmpty).isPresent())
+            .toList();
+    return emptied.isEmpty() ? Optional.empty() : Optional.of(now.forgetting(emptied));
   }
 
   /** Once every server could answer for all that the origins do. */

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
  * @param unagreed those that fewer than a majority have so
  * @param lost whether part of a version in use is on no server that answers
  * @param lostEarlier the same of anything that has been committed
+ * @param erases whether any key has ever been erased
  */
 public record PlacementStatus(
     boolean placed,
@@ -28,11 +29,13 @@ public record PlacementStatus(
     Groups unanswered,
     Groups unagreed,
     boolean lost,
-    boolean lostEarlier) {
+    boolean lostEarlier,
+    boolean erases) {
   /**
-   * One that holds a part, or answers.
+   * One that holds a part, or has held one, or answers.
    *
    * @param full whether it has no room for another part
+   * @param former whether it has no part, but may still have rows on its disk
    * @param problem empty if it has none
    */
   public record Server(
@@ -42,11 +45,18 @@ public record PlacementStatus(
       boolean heard,
       boolean full,
       boolean removed,
-      String problem) {}
+      boolean former,
+      String problem) {
+    /** Whether nothing is left of it but its disk. */
+    public boolean hasLeft() {
+      return former && !heard;
+    }
+  }
 
   static PlacementStatus of(Servers links, Control control, StoredParts stored) {
     Placement placement = control.roster().placement();
     var nodes = new TreeMap<>(placement.nodes());
+    nodes.putAll(placement.former());
     links.all().forEach(server -> nodes.put(server.node.name(), server.node));
     var servers = new ArrayList<Server>();
     nodes.forEach((name, node) -> {
@@ -59,9 +69,13 @@ public record PlacementStatus(
               link.isPresent(),
               link.filter(ServerLink::isKnownToBeFull).isPresent(),
               placement.removed().contains(name),
+              placement.former().containsKey(name),
               link.map(ServerLink::problem)
                   .orElseGet(() ->
-                      "it has been silent for %d s".formatted(links.silence(name).toSeconds()))));
+                      placement.former().containsKey(name)
+                          ? "it is silent, and its disk may still have rows"
+                          : "it has been silent for %d s"
+                              .formatted(links.silence(name).toSeconds()))));
     });
     return new PlacementStatus(
         !placement.parts().isEmpty(),
@@ -70,7 +84,8 @@ public record PlacementStatus(
         groupsOf(placement, part -> links.standings(part).noneMatch(PartStatus::level)),
         groupsOf(placement, part -> !links.isMajority(part, PartStatus::level)),
         StoredParts.inUse(control).stream().anyMatch(stored::isLost),
-        control.committedManifests().stream().anyMatch(stored::isLost));
+        control.committedManifests().stream().anyMatch(stored::isLost),
+        control.erasures().any());
   }
 
   private static Groups groupsOf(Placement placement, Predicate<Placement.Part> test) {

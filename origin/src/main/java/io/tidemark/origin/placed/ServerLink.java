@@ -35,6 +35,7 @@ final class ServerLink {
   private volatile Map<Integer, PartStatus> parts = Map.of();
   private volatile String problem = "it has yet to report";
   private volatile boolean full = true;
+  private volatile boolean empty;
   private volatile long heardNanos;
   private long shunnedUntilNanos;
   private long lastId;
@@ -87,6 +88,7 @@ final class ServerLink {
                         .collect(Collectors.toMap(PartStatus::part, part -> part));
             problem = failure != null ? Failures.describe(failure) : stands.problem();
             full = failure != null || stands.full();
+            empty = failure == null && stands.empty();
             onAnswer.run();
           });
     }
@@ -124,6 +126,11 @@ final class ServerLink {
   /** Whether it has no room for another part, or has yet to say. Safe on any thread. */
   boolean isFull() {
     return full;
+  }
+
+  /** Whether its disk has no row of the table. Safe on any thread. */
+  boolean isEmpty() {
+    return empty;
   }
 
   /** A server that has just called has yet to measure its room. Safe on any thread. */

@@ -34,10 +34,15 @@ final class StoredParts {
                     servers.isMajority(part, standing -> standing.stored().containsAll(tables))));
   }
 
+  /** Lets go of the chunks that this origin wrote, or held before. */
+  void shed(Set<ChunkId> spare) {
+    bulk.shed(spare);
+  }
+
   /**
-   * Lets go of the chunks that this origin wrote, or held before, once every server has its own.
+   * The manifests of which every server has its own chunks, so that no other node need keep any.
    */
-  void shedSpare(Control control) {
+  Set<ChunkId> spare(Control control) {
     var spare = new HashSet<>(control.finishedManifests());
     Placement placement = control.roster().placement();
     List<Placement.Part> parts =
@@ -48,7 +53,7 @@ final class StoredParts {
             servers.standing(name, part.index()).map(PartStatus::stored).orElse(Set.of()));
       }
     }
-    bulk.shed(parts.isEmpty() ? Set.of() : spare);
+    return parts.isEmpty() ? Set.of() : spare;
   }
 
   /** The chains of the versions that are live, or on their way to it. */

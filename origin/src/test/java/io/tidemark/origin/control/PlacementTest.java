@@ -46,6 +46,15 @@ class PlacementTest {
   }
 
   @Test
+  void aServerWithNoPartLeftIsRememberedUntilItIsForgottenOrGetsOne() {
+    Placement moved = apply(with(now, JOINING.moved()).remembering(now), SNAPSHOT);
+    assertThat(moved.former()).containsOnlyKeys("a");
+    assertThat(with(moved, JOINING.moved()).former()).containsOnlyKeys("a");
+    assertThat(with(moved, JOINING).former()).isEmpty();
+    assertThat(moved.forgetting(List.of("a")).former()).isEmpty();
+  }
+
+  @Test
   void serversChangeInNoOtherWay() {
     Placement other = with(now, new Placement.Part(0, List.of("d", "e", "c"), null));
     assertThatThrownBy(() -> apply(other, SNAPSHOT)).isInstanceOf(NotAllowedException.class);

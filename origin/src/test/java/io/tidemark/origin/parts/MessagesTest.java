@@ -38,7 +38,7 @@ class MessagesTest {
       List.of(
           new Ask.Follow(EpochHistory.of(new Point(5, 6), 7), 8, KEY),
           new Ask.Report(9, List.of(0L, 9L), 7, null),
-          new Ask.Report(9, List.of(), 7, new Overview(2, List.of("s1"), Set.of())),
+          new Ask.Report(9, List.of(), 7, new Overview(2, List.of("s1"), Set.of(), Set.of())),
           new Ask.Find(15, 2, true, 3, WANTED),
           new Ask.NextSweep(4095, 5),
           new Ask.Pause(-1, 2, 3),
@@ -69,6 +69,7 @@ class MessagesTest {
                       List.of(new PartStatus.Vote(1, 4, Collections.nCopies(4, DIGEST))),
                       ID)),
               "full",
+              true,
               true),
           new ServerReply.Found(
               List.of(

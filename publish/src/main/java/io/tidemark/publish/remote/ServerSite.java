@@ -32,8 +32,6 @@ record ServerSite(
     RoomClaims room)
     implements RowSite, VersionView {
   /** For the log, which goes on growing. */
-  private static final long RESERVE_BYTES = 256 << 20;
-
   @Override
   public VersionView versions() {
     return this;
@@ -87,7 +85,7 @@ record ServerSite(
   /** For the groups that it builds. It must also copy those that others build. */
   @Override
   public long spareBytes() {
-    return Math.max(1, DiskBudget.freeBytes(scratch) - RESERVE_BYTES)
+    return Math.max(1, DiskBudget.freeBytes(scratch) - ServerRows.RESERVE_BYTES)
             * groups.size()
             / Math.max(groups.size(), server.groups().size())
         + 1;

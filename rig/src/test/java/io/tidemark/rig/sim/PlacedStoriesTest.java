@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Change;
+import io.tidemark.core.Features;
 import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -259,6 +261,37 @@ class PlacedStoriesTest {
     sim.runUntil(() -> fresh.server().whyNotReady() == null, ofSeconds(60));
 
     assertThat(placement().parts()).allMatch(part -> part.servers().contains(fresh.node.name()));
+  }
+
+  @Test
+  void aServerWhosePartsHaveMovedIsListedUntilItsDiskIsEmpty() {
+    stopWriting();
+    ads.command(new Command.EnableFeature(Features.RELEASE_5_1));
+    SimServer away = ads.servers().getLast();
+    String name = away.node.name();
+    away.host.pause();
+    sim.runUntil(() -> placement().partsOf(name).isEmpty(), ofSeconds(60));
+    sim.runFor(ofSeconds(1));
+    assertThat(placement().former()).containsOnlyKeys(name);
+
+    ads.command(new Command.Place(placement().without(List.of(name)), List.of()));
+    away.host.resume();
+    sim.runUntil(() -> placement().former().isEmpty(), ofSeconds(90));
+
+    assertThat(away.host.disk().paths())
+        .noneMatch(path -> path.contains(".chunks") || path.contains("part-"));
+  }
+
+  @Test
+  void aServerWithLittleDiskSaysSoAndIsGivenNoShareOfABuild() {
+    stopWriting();
+    SimServer small = ads.servers().getFirst();
+    small.host.disk().capacity(100 << 20);
+    sim.runFor(ofSeconds(3));
+    assertThat(small.server().problem()).contains("its disk has");
+    assertThat(origin().rows().builders(Set.of()))
+        .isNotEmpty()
+        .noneMatch(builder -> builder.server().name().equals(small.node.name()));
   }
 
   @Test

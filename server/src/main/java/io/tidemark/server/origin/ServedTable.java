@@ -47,6 +47,7 @@ import io.tidemark.server.routes.ErasureRoutes;
 import io.tidemark.server.routes.ExportRoutes;
 import io.tidemark.server.routes.FeatureRoutes;
 import io.tidemark.server.routes.FeedRoutes;
+import io.tidemark.server.routes.FormerFolders;
 import io.tidemark.server.routes.Lookups;
 import io.tidemark.server.routes.PastRoutes;
 import io.tidemark.server.routes.PublishRoutes;
@@ -159,6 +160,8 @@ final class ServedTable {
     var directWrites = new DirectWrites(publisher.site());
     var size = new TableSize(state, origin.rows(), origin.tableChunks());
     consensus.measureBy(size::bytes);
+    var formerFolders = new FormerFolders(consensus::logId);
+    formerFolders.register(http);
     observer =
         new StatusAssembler(
             host.self().name(),
@@ -183,6 +186,7 @@ final class ServedTable {
                 () -> followsDroppedTable(consensus),
                 consensus::awaitsFollower,
                 origin::tableServers,
+                formerFolders::servers,
                 size));
     var timeline = new FreshnessHistory(observer);
     status =
@@ -228,7 +232,15 @@ final class ServedTable {
         new Lookups(versions, origin.rows(), consensus, SystemClock.INSTANCE)::read);
     new StatusRoutes(observer, timeline, proposer, () -> namedObservers(all)).register(http);
 
-    new AdminRoutes(state, proposer, rollbacks, origin.watch(), consensus::seed, consensus::copied)
+    new AdminRoutes(
+            state,
+            proposer,
+            rollbacks,
+            origin.watch(),
+            consensus::seed,
+            consensus::copied,
+            origin::tableServers,
+            formerFolders)
         .register(http);
 
     var restrictions = new RestrictionRoutes(consensus, state, proposer, origin.features());

@@ -21,6 +21,8 @@ import io.tidemark.origin.control.Rollbacks;
 import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.ledger.RestorePoint;
+import io.tidemark.origin.placed.PlacementStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,7 +40,9 @@ public record AdminRoutes(
     Rollbacks rollbacks,
     FleetWatch watch,
     Supplier<@Nullable RestorePoint> seed,
-    LongSupplier copied) {
+    LongSupplier copied,
+    Supplier<Optional<PlacementStatus>> servers,
+    FormerFolders folders) {
 
   private static final long ANSWER_SECONDS = 2;
 
@@ -51,7 +55,11 @@ public record AdminRoutes(
         "/v1/forget",
         request ->
             new Forgetting(
-                    state.control(), state.applied().catalog(), watch.survey(), sender(request))
+                    state.control(),
+                    state.applied().catalog(),
+                    watch.survey(),
+                    servers.get(),
+                    sender(request))
                 .answer(request));
     post(http, "/v1/adopt", this::adopt);
     http.get("/v1/adopt", Permission.OBSERVE, _ -> weighAdoption());
@@ -120,18 +128,19 @@ public record AdminRoutes(
       throw new NotAllowedException(
           "no_version", "publish a table first: there is nothing for subscribers to load");
     }
-    AdoptionCost cost = adoptionCost();
+    List<FormerFolders.Folder> former = folders.heard();
+    AdoptionCost cost = adoptionCost(former);
     boolean giveUp = request.queryFlag("give_up");
     if (!giveUp) {
       requireNoLoss(cost);
-      if (cost.subscribers() == 0) {
-        // It could reach only those of which nothing is known.
-        return Response.json(cost);
-      }
     }
-    ControlAnswers.await(
-        sender(request)
-            .propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp ? null : taken())));
+    // Otherwise it could reach only those of which nothing is known.
+    if (giveUp || cost.subscribers() > 0) {
+      ControlAnswers.await(
+          sender(request)
+              .propose(Adoption.open(cost, watch.survey(), seed.get(), giveUp ? null : taken())));
+    }
+    folders.giveUp(former);
     return Response.json(cost);
   }
 
@@ -142,6 +151,11 @@ public record AdminRoutes(
           "would_give_up",
           "nothing was done: subscribers have, or may have, changes that this table lacked. To give them up, add --give-up (give_up=true over HTTP). To keep them, back up the furthest with `tidemark backup --subscriber`, and restore that into empty origins"
               + ownChanges());
+    } else if (!cost.serversWithMore().isEmpty()) {
+      throw new NotAllowedException(
+          "would_give_up",
+          "nothing was done: the table servers %s keep a former log that has, or may have, changes that this table lacked. To delete it, add --give-up (give_up=true over HTTP)"
+              .formatted(String.join(", ", cost.serversWithMore())));
     } else if (!Boolean.TRUE.equals(cost.sparesUnheard())) {
       throw new NotAllowedException("would_give_up", AdoptionCost.CANNOT_SPARE);
     } else if (cost.completeInMs() > 0) {
@@ -172,13 +186,18 @@ public record AdminRoutes(
 
   private Response weighAdoption() {
     ControlAnswers.await(proposer.sync());
-    return Response.json(adoptionCost());
+    return Response.json(adoptionCost(folders.heard()));
   }
 
-  private AdoptionCost adoptionCost() {
+  private AdoptionCost adoptionCost(List<FormerFolders.Folder> former) {
     UUID logId = Objects.requireNonNull(state.applied().catalog()).logId();
+    HeldState taken = taken();
     return Adoption.cost(
-        watch.survey(), logId, taken(), state.features().contains(Features.RELEASE_5));
+            watch.survey(), logId, taken, state.features().contains(Features.RELEASE_5))
+        .withServers(
+            FormerFolders.serversOf(former, _ -> true),
+            FormerFolders.serversOf(
+                former, folder -> folder.state() == null || !folder.state().isWithin(taken)));
   }
 
   private HeldState taken() {

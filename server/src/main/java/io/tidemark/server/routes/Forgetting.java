@@ -12,9 +12,11 @@ import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.NotAllowedException;
+import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.RolloutPilot;
 import io.tidemark.origin.control.Roster;
 import io.tidemark.origin.fleet.Survey;
+import io.tidemark.origin.placed.PlacementStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +30,11 @@ import tools.jackson.databind.JsonNode;
 
 /** One {@code POST /v1/forget}. It is refused whole if any node that it names is not silent. */
 record Forgetting(
-    Control control, @Nullable Catalog catalog, Survey survey, CommandSender proposer) {
+    Control control,
+    @Nullable Catalog catalog,
+    Survey survey,
+    Optional<PlacementStatus> servers,
+    CommandSender proposer) {
   private static final int BODY_BYTES = 4 << 20;
 
   Response answer(Request request) throws IOException {
@@ -69,7 +75,8 @@ record Forgetting(
         names.stream().map(control.roster().nodes()::get).filter(Objects::nonNull).toList();
     List<String> slices =
         control.roster().slices().stream().map(Slice::toString).filter(names::contains).toList();
-    if (nodes.isEmpty() && slices.isEmpty()) {
+    List<String> former = formerServersAmong(names);
+    if (nodes.isEmpty() && slices.isEmpty() && former.isEmpty()) {
       String more = names.size() > 1 ? ", nor is any of the others" : "";
       throw new ApiException(
           404, "no_such_node", "no node named '%s' is counted%s".formatted(names.getFirst(), more));
@@ -95,7 +102,31 @@ record Forgetting(
                 .formatted(node.name(), node.slice()));
       }
     }
-    return Stream.concat(nodes.stream().map(Node::name), slices.stream()).toList();
+    return Stream.of(nodes.stream().map(Node::name).toList(), slices, former)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<String> formerServersAmong(List<String> names) {
+    List<PlacementStatus.Server> named =
+        servers.stream()
+            .flatMap(table -> table.servers().stream())
+            .filter(server -> names.contains(server.node().name()))
+            .toList();
+    for (PlacementStatus.Server server : named) {
+      // A relay or subscriber on the same machine may have its name.
+      if ((server.heard() || !server.former())
+          && !control.roster().nodes().containsKey(server.node().name())) {
+        throw new NotAllowedException(
+            "not_silent",
+            "the table server '%s' still answers or has parts: run `tidemark table-servers remove`, and stop it"
+                .formatted(server.node().name()));
+      }
+    }
+    return named.stream()
+        .filter(PlacementStatus.Server::former)
+        .map(server -> server.node().name())
+        .toList();
   }
 
   private List<String> silentFor(Duration least) {
@@ -117,6 +148,11 @@ record Forgetting(
   }
 
   private void drop(List<String> names) {
+    Placement placement = control.roster().placement();
+    if (names.stream().anyMatch(placement.former()::containsKey)) {
+      ControlAnswers.await(
+          proposer.propose(new Command.Place(placement.forgetting(names), List.of())));
+    }
     Optional.ofNullable(catalog)
         .flatMap(own -> RolloutPilot.replacing(names, control, own.logId(), survey))
         .ifPresent(draft -> ControlAnswers.await(proposer.propose(draft)));

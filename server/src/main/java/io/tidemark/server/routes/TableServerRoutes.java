@@ -74,6 +74,7 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
         server.joining().numbers(),
         server.full(),
         server.removed(),
+        server.former(),
         server.problem().isEmpty() ? null : server.problem());
   }
 
@@ -143,7 +144,7 @@ public record TableServerRoutes(Origin defaultTable, NamedTables named, RunningS
   private static String silentIn(Placed table) {
     List<String> silent =
         table.standing.servers().stream()
-            .filter(server -> !server.heard())
+            .filter(server -> !server.heard() && !server.former())
             .map(server -> server.node().name())
             .toList();
     return silent.isEmpty() ? "" : " (silent: %s)".formatted(String.join(", ", silent));

@@ -72,11 +72,24 @@ final class FleetFindings {
     }
     table.servers().stream()
         .filter(server -> !server.problem().isEmpty())
+        .filter(server -> !server.hasLeft() || table.erases())
         .limit(NAMED)
         .forEach(server ->
             add(
                 Level.WARNING,
-                "the table server %s: %s".formatted(server.node().name(), server.problem())));
+                (server.hasLeft()
+                        ? "the table server %1$s is silent, and its disk may keep erased rows: start it, or destroy that and run `tidemark forget %1$s`"
+                        : "the table server %s: %s")
+                    .formatted(server.node().name(), server.problem())));
+  }
+
+  void formerFolders(List<String> servers) {
+    if (!servers.isEmpty()) {
+      add(
+          Level.WARNING,
+          "the table servers %s keep the rows of a former log, which no erasure reaches: `tidemark adopt` deletes them"
+              .formatted(String.join(", ", servers)));
+    }
   }
 
   private void groups(PlacementStatus table) {

@@ -67,6 +67,7 @@ public record StatusAssembler(
    * @param followsDropped whether it is a standby's copy of a table that has been dropped
    * @param awaitsFollower whether a write that came so long ago would still wait for {@code follow}
    * @param servers empty unless it is placed
+   * @param formerFolders the table servers that keep a former log's rows
    * @param size null if it is not measured
    */
   public record Subject(
@@ -77,6 +78,7 @@ public record StatusAssembler(
       BooleanSupplier followsDropped,
       Predicate<Duration> awaitsFollower,
       Supplier<Optional<PlacementStatus>> servers,
+      Supplier<List<String>> formerFolders,
       @Nullable TableSize size) {
     /** One that is not placed. */
     public Subject(
@@ -85,7 +87,16 @@ public record StatusAssembler(
         BooleanSupplier optional,
         Supplier<@Nullable String> nextBuild,
         BooleanSupplier followsDropped) {
-      this(name, builds, optional, nextBuild, followsDropped, _ -> false, Optional::empty, null);
+      this(
+          name,
+          builds,
+          optional,
+          nextBuild,
+          followsDropped,
+          _ -> false,
+          Optional::empty,
+          List::of,
+          null);
     }
 
     /** The live table's counts now, if they are at hand. */
@@ -220,6 +231,7 @@ public record StatusAssembler(
     }
     verdict.missedTables(callers.missedTables(), query.visible());
     table.servers.get().ifPresent(verdict::tableServers);
+    verdict.formerFolders(table.formerFolders.get());
     verdict.members("relay", relays, census::isStarting);
     verdict.members("subscriber", subscribers, census::isStarting);
     verdict.lateFromDrain(subscribers, control.roster().permits().late(wallMillis.getAsLong()));

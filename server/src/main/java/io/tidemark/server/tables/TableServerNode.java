@@ -12,6 +12,7 @@ import io.tidemark.core.HeapShare;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.core.io.Disk;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
@@ -55,6 +56,8 @@ public final class TableServerNode implements RunningNode {
 
   private final NodeHost host;
   private final HttpDirectory cluster;
+  private final Disk folders;
+  private final FormerLogs former;
   private final BiFunction<TableName, UUID, PlacedTableHost> opener;
   private final NavigableMap<TableName, PlacedTableHost> tables = new ConcurrentSkipListMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -76,6 +79,8 @@ public final class TableServerNode implements RunningNode {
     var origins = new KnownOrigins(options.origins(), credentials != null);
     cluster = new HttpDirectory(origins, List.of(), credentials, TableName.DEFAULT);
     host = new NodeHost(Role.TABLE_SERVER, options);
+    folders = host.disk().folder(TableName.FOLDER);
+    former = new FormerLogs(folders, cluster, host.self().name());
     BulkSettings shared =
         bulk.withMemory(Math.max(bulk.memoryBytes(), HeapShare.heapBytes() / HEAP_FOR_CHUNKS))
             .sharing();
@@ -104,10 +109,8 @@ public final class TableServerNode implements RunningNode {
   /** Takes up the tables on its disk, whose catalogs may name the only origins that are left. */
   private void resume() {
     try {
-      for (String folder : host.disk().folder(TableName.FOLDER).folders()) {
-        NamedTables.logOf(folder)
-            .ifPresent(
-                log -> take(new TableName(folder.substring(0, folder.lastIndexOf('.'))), log));
+      for (String folder : folders.folders()) {
+        NamedTables.logOf(folder).ifPresent(log -> take(nameOf(folder), log));
       }
     } catch (IOException e) {
       LOG.warn("could not look through the tables on the disk: {}", Failures.describe(e));
@@ -136,41 +139,65 @@ public final class TableServerNode implements RunningNode {
         Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name());
     List<TableList.Table> all =
         Json.mapper().readValue(cluster.get(call.target()).join(), TableList.class).tables();
-    if (looks++ % LOOKS_TO_A_ROUND_OF_CALLS == 0) {
-      cluster.callEachOrigin(call.target());
+    boolean callsAll = looks++ % LOOKS_TO_A_ROUND_OF_CALLS == 0;
+    if (callsAll) {
+      cluster.askEachOrigin(call, _ -> {});
     }
     for (TableList.Table table : all) {
-      Optional.ofNullable(tables.get(new TableName(table.name())))
-          .filter(held -> !held.logId.equals(table.logId()))
-          // An origin that is behind still lists the last table of that name.
-          .filter(_ -> !dropped.contains(table.logId()) && !cluster.isDropped(table.logId()).join())
-          .ifPresent(this::stop);
+      PlacedTableHost held = tables.get(new TableName(table.name()));
+      // An origin that is behind still lists the last table of that name.
+      if (held != null
+          && !held.logId.equals(table.logId())
+          && !dropped.contains(table.logId())
+          && !cluster.isDropped(table.logId()).join()) {
+        setAside(held);
+      }
     }
     List<TableList.Table> placed =
         all.stream()
             .filter(table -> table.onTableServers() || table.movesToTableServers())
             .filter(table -> !dropped.contains(table.logId()))
             .toList();
-    placed.forEach(table -> take(new TableName(table.name()), table.logId()));
+    for (TableList.Table table : placed) {
+      take(new TableName(table.name()), table.logId());
+      former.isCurrent(new TableName(table.name()), table.logId());
+    }
 
-    Disk folders = host.disk().folder(TableName.FOLDER);
     for (String folder : folders.folders()) {
       UUID log = NamedTables.logOf(folder).orElse(null);
-      if (log != null
-          && placed.stream().noneMatch(table -> table.logId().equals(log))
-          && cluster.isDropped(log).join()) {
+      if (log == null || placed.stream().anyMatch(table -> table.logId().equals(log))) {
+        continue;
+      }
+      List<PlacedTableHost> open =
+          tables.values().stream().filter(table -> table.logId.equals(log)).toList();
+      if (cluster.isDropped(log).join()) {
         dropped.add(log);
-        tables.values().stream()
-            .filter(table -> table.logId.equals(log))
-            .toList()
-            .forEach(this::stop);
+        open.forEach(this::stop);
         folders.deleteFolder(folder);
         LOG.info("table {}: held -> dropped", folder);
+      } else if (open.isEmpty() && callsAll) {
+        former.review(nameOf(folder), log);
       }
     }
     if (!wasReady && isComplete(placed)) {
       placedLogs = placed.stream().map(TableList.Table::logId).toList();
     }
+  }
+
+  /** Stops a table whose log the origins have replaced. Its folder may be the last copy. */
+  private void setAside(PlacedTableHost table) throws IOException {
+    Optional<HeldState> state = table.server.furthest();
+    boolean empty = table.server.isEmpty();
+    stop(table);
+    if (empty) {
+      folders.deleteFolder(NamedTables.folderOf(table.name, table.logId));
+    } else if (state.isPresent()) {
+      former.keep(table.name, state.get());
+    }
+  }
+
+  private static TableName nameOf(String folder) {
+    return new TableName(folder.substring(0, folder.lastIndexOf('.')));
   }
 
   /** An origin that is behind, or has yet to open a moved table, does not list it as placed. */

@@ -13,6 +13,7 @@ Now a revert *stands* in the versions that descend from it, and there its change
 | Where are void changes skipped? | In a view of the sorted log, which only the job's rows are rolled through | Filtering the log itself breaks stored chains, whose deltas edit rows that void changes made |
 | What about counters with deadlines? | Their windows are worked out from the same view, so a void increment is never taken for a job's correction | Refusing every such counter with `window_unknown` |
 | What about a job that read them? | It is refused with `input_reverted`. Nothing shows what it derived from them | Keeping the revert's rows over the job's, which loses the job's values silently |
+| Which version did a job read? | Its cut's own, and each that was exported there. All must have the revert | Going by the cut's mark alone passed a wrong job in a trial of the upgrade, as 0.5.0 had marked it for another job's export |
 | Does a revert still store edits? | Yes, but no build keeps them. They say which rows of an earlier hourly build's record are out of date | Deleting them would bring bad values back through those records |
 | How do table servers learn of them? | The order names the reverts, and only if there are any | Were it taken from the history, a server of 0.5.0 would build without skipping, and say nothing. Now it refuses just those builds |
 

@@ -40,6 +40,7 @@ class LogAfterRevertTest extends TableStory {
     assertThat(run("log", "--after-stamp", before, "--stamp", between).out()).contains("junk");
     assertThat(origin.run("publish", lines(ROW), "--stamp", between).err())
         .contains("--force=reverted");
+    run("publish", lines(ROW), "--stamp", between, "--force=reverted,size");
   }
 
   @Test

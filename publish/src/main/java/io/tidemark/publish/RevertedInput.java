@@ -146,13 +146,14 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
                 .orElseGet(() -> tenures.oldestAt(position).orElseGet(this::live)));
   }
 
-  /** With any others that were exported at that cut. */
+  /** With the cut's own, and any other that was exported there. Release 0.5.0 marked every cut. */
   private Stream<Long> versionsRead(@Nullable String cut, long position) {
     return Stream.concat(
         Stream.of(versionRead(cut, position)),
         cutsAt(position)
             .filter(held -> cut == null || cut.equals(held.name()))
-            .flatMap(held -> holds.stream().filter(mark -> mark.marksAsReread(held)))
+            .flatMap(held ->
+                holds.stream().filter(hold -> hold.equals(held) || hold.marksAsReread(held)))
             .map(Hold::version));
   }
 

@@ -158,6 +158,17 @@ class BuildAfterRevertTest extends ExpiringStory {
   }
 
   @Test
+  void evenIfAnotherJobsExportHasMarkedItsCut() throws IOException {
+    Reverted changes = spoil(JUNK);
+    Hold cut = origin.hold("cut", Hold.Kind.CUT, Hold.HEAD, Hold.LIVE, Duration.ZERO).join();
+    revert(changes);
+    origin.hold(cut.readMark(), Hold.Kind.READ, cut.position(), Hold.LIVE, Duration.ZERO).join();
+
+    assertThatThrownBy(() -> publish(job, Stamp.at(cut.position())))
+        .hasMessageContaining("--force=reverted");
+  }
+
+  @Test
   void oneWhoseCutFollowsTheRevertIsNot() throws IOException {
     revert(spoil(JUNK));
     publish(job, cut());

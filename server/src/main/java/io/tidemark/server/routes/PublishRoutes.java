@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
 import io.tidemark.api.publish.RevertReport;
@@ -166,11 +167,14 @@ public final class PublishRoutes {
     } else if (parts > 1 && !leads.getAsBoolean()) {
       throw ApiException.unavailable("the parts of a build meet at the leader");
     }
-    PublishRequest asked =
+    PublishRequest sent =
         Json.mapper().readValue(request.stream(REQUEST_BYTES), PublishRequest.class);
-    if (asked == null) {
+    if (sent == null) {
       throw ApiException.badRequest("the body must be a JSON object");
-    } else if (asked.reverts() != reverts) {
+    }
+    PublishRequest asked =
+        request.queryFlag("force_reverted") ? sent.forcing(Guess.REVERTED) : sent;
+    if (asked.reverts() != reverts) {
       throw ApiException.badRequest("a revert, and nothing else, is sent to " + RevertReport.PATH);
     } else if (reverts && !site.catalog().features().contains(Features.RELEASE_5)) {
       throw new ApiException(409, "feature_disabled", "a revert needs the feature release-5");

@@ -3,6 +3,7 @@ package io.tidemark.transfer.upload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.api.publish.Fingerprints;
+import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.Partitions;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.RevertReport;
@@ -226,8 +227,12 @@ public final class Attempt {
     if (fields.get("reverted") instanceof ObjectNode reverted) {
       reverted.removeNulls();
     }
+    // It also refuses a word of --force that it does not know, but passes over a parameter.
+    fields.putPOJO(
+        "force", request.force().stream().filter(word -> word != Guess.REVERTED).toList());
     fields.putPOJO("files", new Places(request.files()).sent());
     return Call.post(request.reverts() ? RevertReport.PATH : "/v1/publish")
+        .query("force_reverted", request.force().contains(Guess.REVERTED) ? true : null)
         .query("confirms", true)
         .query("divides", true)
         .json(Json.bytes(fields.removeNulls()))

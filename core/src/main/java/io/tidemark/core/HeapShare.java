@@ -14,7 +14,7 @@ public enum HeapShare {
   LOG_WINDOWS(8, 12.5, 12.5, 0),
   /** Log that waits for the disk. */
   LOG_BACKLOG(5, 12.5, 12.5, 0),
-  /** The last blocks of all logs, while they are opened. */
+  /** The last blocks of all logs, while they are opened, and then log that waits for its turn. */
   LOG_OPENING(2, 6.25, 6.25, 0),
   LARGE_BATCHES(8, 100.0 / 6, 100.0 / 6, 0),
   HTTP_BODIES(10, 25, 25, 0),

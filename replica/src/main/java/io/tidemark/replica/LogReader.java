@@ -6,12 +6,14 @@ import io.tidemark.core.Change;
 import io.tidemark.core.CursorMove;
 import io.tidemark.core.Failures;
 import io.tidemark.core.Groups;
+import io.tidemark.core.HeapShare;
 import io.tidemark.core.codec.MalformedException;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.LogRoom;
 import io.tidemark.core.io.Turn;
 import io.tidemark.stream.Feed;
 import io.tidemark.stream.InsideBatchException;
+import io.tidemark.stream.log.Batches;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -188,9 +190,13 @@ final class LogReader {
       }
       busy = false;
       failing = false;
-      fetched.addAll(batches);
-      aheadAfter = batches.getLast().through();
-      if (batches.size() > 1
+      // Each of a node's tables may have such a read, and wait for its turn to use it.
+      long mostBytes = HeapShare.LOG_OPENING.bytes() / Math.max(1, turn.waiting());
+      boolean crowded = !turn.isHeld() && mostBytes < 2L * Batches.READ_BYTES;
+      fetched.addAll(crowded ? Batches.take(batches, Long.MAX_VALUE, (int) mostBytes) : batches);
+      aheadAfter = fetched.getLast().through();
+      if (!crowded
+          && batches.size() > 1
           && aheadAfter - after >= LARGE_READ_CHANGES
           && aheadAfter < feed.head()) {
         ahead = feed.read(aheadAfter);

@@ -77,7 +77,12 @@ public final class Turn {
 
   /** Whether any table waits for such a turn. */
   public boolean isWanted() {
-    return turns != null && turns.anyWaits();
+    return waiting() > 0;
+  }
+
+  /** How many tables wait for such a turn. */
+  public int waiting() {
+    return turns == null ? 0 : turns.waiting();
   }
 
   /** Whether its holder should start nothing more, as it has had its time and others wait. */

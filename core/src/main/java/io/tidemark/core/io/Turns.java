@@ -29,8 +29,8 @@ public final class Turns {
     return holders.contains(turn);
   }
 
-  synchronized boolean anyWaits() {
-    return !waiting.isEmpty();
+  synchronized int waiting() {
+    return waiting.size();
   }
 
   synchronized void leave(Predicate<Turn> leaving) {

@@ -5,6 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,22 @@ class RollbackOfBuildsTest extends TableStory {
 
   private void spoil() throws IOException {
     run("write", lines("{'op': 'set_tags', 'key': 'k', 'tags': {'w': 'junk'}}"), "--name", "etl");
+  }
+
+  @Test
+  void itUndoesARevertOnlyIfAskedAndSaysHowToRepeatThat() throws IOException {
+    spoil();
+    run("revert", "--writer", "etl", "--since", "1h", "--wait");
+
+    String refusal = origin.run("rollback", "--to", 1).err();
+    assertThat(refusal).contains("--undo-reverts");
+    assertThat(run("get", "k").out()).contains("bad", "old");
+
+    run("rollback", "--to", 1, "--undo-reverts", "--wait");
+    Matcher advice = Pattern.compile("`tidemark (revert .*?)`").matcher(refusal.replace("'", ""));
+    assertThat(advice.find()).isTrue();
+    run((Object[]) (advice.group(1) + " --wait").split(" ", -1));
+    assertThat(run("get", "k").out()).contains("good", "old");
   }
 
   @Test

@@ -37,6 +37,11 @@ public final class RollbackCommand extends Action {
               + " the one before it. After a rollback there is none.")
   @Nullable Long to;
 
+  @Option(
+      names = "--undo-reverts",
+      description = "Go back past a build even though that brings back reverted changes.")
+  boolean undoReverts;
+
   @Option(names = "--one-wave", description = "Switch the whole fleet at once, without canaries.")
   boolean oneWave;
 
@@ -97,6 +102,7 @@ public final class RollbackCommand extends Action {
     return Call.post("/v1/rollback")
         .query("id", id)
         .query("to", target)
+        .query("undo_reverts", undoReverts ? true : null)
         .query("one_wave", oneWave ? true : null)
         .patience(Duration.ofSeconds(10))
         .retryFor(Duration.ofSeconds(30));

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +37,21 @@ public final class Rollbacks {
    * @param to 0 for the version that was the previous one at the id's first try
    */
   public CompletableFuture<Published> start(String id, long to, boolean oneWave) {
-    return start(id, to, oneWave, "");
+    return start(id, to, oneWave, "", _ -> {});
   }
 
-  /** The same, which the new version records as sent by this name. */
-  public CompletableFuture<Published> start(String id, long to, boolean oneWave, String sender) {
+  /**
+   * The same, which the new version records as sent by this name.
+   *
+   * @param check is given the target before each try, and throws to refuse it
+   */
+  public CompletableFuture<Published> start(
+      String id, long to, boolean oneWave, String sender, LongConsumer check) {
     return start(
-        id, to, oneWave, (number, terms, consent) -> overtaking(number, terms.by(sender), consent));
+        id,
+        to,
+        oneWave,
+        (number, terms, consent) -> overtaking(number, terms.by(sender), consent, check));
   }
 
   private synchronized CompletableFuture<Published> start(
@@ -109,7 +118,9 @@ public final class Rollbacks {
    * Builds again whenever a publish takes the number. Were the operator to ask anew, the previous
    * version would by then be the one that they meant to leave.
    */
-  private CompletableFuture<Published> overtaking(long number, Terms terms, Consent consent) {
+  private CompletableFuture<Published> overtaking(
+      long number, Terms terms, Consent consent, LongConsumer check) {
+    check.accept(terms.rollbackOf());
     return rebuilder
         .start(number, terms, consent)
         .exceptionallyCompose(error -> {
@@ -117,7 +128,7 @@ public final class Rollbacks {
           return next > number
                   && Failures.cause(error) instanceof NotAllowedException refused
                   && refused.code().equals("version_moved")
-              ? overtaking(next, terms, consent)
+              ? overtaking(next, terms, consent, check)
               : CompletableFuture.failedFuture(error);
         });
   }

@@ -39,6 +39,7 @@ import io.tidemark.publish.build.TimestampTexts;
 import io.tidemark.publish.build.ViewedRows;
 import io.tidemark.publish.erasure.BacklogScreen;
 import io.tidemark.publish.erasure.Withholder;
+import io.tidemark.publish.past.UndoneReverts;
 import io.tidemark.publish.work.Job;
 import io.tidemark.publish.work.RoomClaims;
 import io.tidemark.server.routes.AdminRoutes;
@@ -236,6 +237,7 @@ final class ServedTable {
             state,
             proposer,
             rollbacks,
+            new UndoneReverts(publisher.site(), consensus::unixMillis),
             origin.watch(),
             consensus::seed,
             consensus::copied,

@@ -22,6 +22,7 @@ import io.tidemark.origin.control.Wave;
 import io.tidemark.origin.fleet.FleetWatch;
 import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.placed.PlacementStatus;
+import io.tidemark.publish.past.UndoneReverts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,7 @@ public record AdminRoutes(
     ControlState state,
     CommandSender proposer,
     Rollbacks rollbacks,
+    UndoneReverts undoneReverts,
     FleetWatch watch,
     Supplier<@Nullable RestorePoint> seed,
     LongSupplier copied,
@@ -100,7 +102,8 @@ public record AdminRoutes(
                 name,
                 request.queryLong("to", 0),
                 request.queryFlag("one_wave"),
-                state.features().contains(Features.RELEASE_5) ? request.caller() : "")
+                state.features().contains(Features.RELEASE_5) ? request.caller() : "",
+                request.queryFlag("undo_reverts") ? _ -> {} : undoneReverts::check)
             .thenApply(Optional::of);
     // Each request is the caller's word, and a 202 asks for the next. The id names the ticket.
     Consent consent = rollbacks.consent(name);

@@ -148,6 +148,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 
 | Entry | Today |
 |---|---|
+| [Guesses become refusals](guesses-become-refusals.md) | A job states its time, its count of rows and its leader epochs, or is refused where they decide the table |
 | [Expiry at the seam](expiry-at-the-seam.md) | Dropping an expired tag is no edit, and a counter is exact or the build asks. A model test holds both |
 | [Open counters in the audit](open-counters-in-the-audit.md) | Which counters with deadlines the audit can use, and a hot row that stalled it |
 | [Direct writes and offsets](direct-writes-and-offsets.md) | What a direct write holds back from a job by offsets, and how it is given up |

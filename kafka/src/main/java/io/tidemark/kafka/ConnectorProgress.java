@@ -2,6 +2,7 @@ package io.tidemark.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.formats.BytesJson;
 import io.tidemark.formats.JsonStreams;
 import io.tidemark.net.OwnerOnly;
@@ -14,9 +15,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,10 @@ public final class ConnectorProgress implements Closeable {
   final LongAdder retries = new LongAdder();
   private final OutputStream file;
   private final Set<String> loggedFields = new HashSet<>();
+
+  /** The hashes of the lines that the origins lack yet, by offset. Kafka may reuse an offset. */
+  private final Map<TopicPartition, NavigableMap<Long, ChunkId>> unsaved = new HashMap<>();
+
   private long noted;
   private long records;
   private long changes;
@@ -57,6 +65,16 @@ public final class ConnectorProgress implements Closeable {
 
   /** The message may quote the record, so only the code is logged. */
   synchronized void note(TopicPartition id, UnusableRecord unusable) {
+    var line = new ByteArrayOutputStream();
+    try (var out = JsonStreams.generator(line)) {
+      out.writeStartObject().writeStringProperty("topic", id.topic());
+      unusable.writeFields(out.writeNumberProperty("partition", id.partition()));
+      out.writeEndObject().writeRaw('\n');
+    }
+    ChunkId hash = ChunkId.of(line.toByteArray());
+    if (hash.equals(unsavedOf(id).put(unusable.offset(), hash))) {
+      return;
+    }
     if (++noted <= LOGGED_ONE_BY_ONE || Long.bitCount(noted) == 1) {
       LOG.warn(
           "Set aside offset {} of {}: {} ({} so far)",
@@ -64,12 +82,6 @@ public final class ConnectorProgress implements Closeable {
           id,
           unusable.error(),
           noted);
-    }
-    var line = new ByteArrayOutputStream();
-    try (var out = JsonStreams.generator(line)) {
-      out.writeStartObject().writeStringProperty("topic", id.topic());
-      unusable.writeFields(out.writeNumberProperty("partition", id.partition()));
-      out.writeEndObject().writeRaw('\n');
     }
     try {
       line.writeTo(file);
@@ -79,8 +91,13 @@ public final class ConnectorProgress implements Closeable {
     }
   }
 
+  private NavigableMap<Long, ChunkId> unsavedOf(TopicPartition id) {
+    return unsaved.computeIfAbsent(id, _ -> new TreeMap<>());
+  }
+
   /** Counts a write that the origins have confirmed. */
-  synchronized void saved(Advance advance, long tookNanos) {
+  synchronized void saved(TopicPartition id, long through, Advance advance, long tookNanos) {
+    unsavedOf(id).headMap(through, true).clear();
     writes.add(tookNanos);
     records += advance.records();
     changes += advance.changes();

@@ -11,11 +11,9 @@ import io.tidemark.transfer.Replies;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -48,9 +46,6 @@ final class Partition {
   private final TopicPartition id;
   private final boolean adrift;
   private final MissedElections missed;
-
-  /** The offsets of the unusable records that the tally has, and the origins do not yet. */
-  private final Set<Long> noted = new HashSet<>();
 
   private boolean exists;
   private long offset;
@@ -436,11 +431,7 @@ final class Partition {
   }
 
   private void send(Advance advance, long through, String mark, long cost) {
-    for (UnusableRecord each : advance.unusable()) {
-      if (noted.add(each.offset())) {
-        feed.tally().note(id, each);
-      }
-    }
+    advance.unusable().forEach(each -> feed.tally().note(id, each));
     boolean release5 = feed.release5().get();
     long startNanos = System.nanoTime();
     try {
@@ -451,8 +442,7 @@ final class Partition {
       throw e;
     }
     feed.usability().earn(id, cost == 0 ? advance.records() : 0);
-    feed.tally().saved(advance, System.nanoTime() - startNanos);
-    noted.removeIf(at -> at <= through);
+    feed.tally().saved(id, through, advance, System.nanoTime() - startNanos);
     generation += through < offset ? 1 : 0;
     offset = through;
     exists = true;

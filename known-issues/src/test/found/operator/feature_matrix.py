@@ -30,7 +30,13 @@ def awaiting(name: str) -> tuple[Cluster, Node]:
     odd.tm = FORMER if FAULT == "older" else TM
     for o in c.origins:
         o.start()
-    must("the origins", lambda: [o["problem"] for o in c.o.get("/v1/origins").get("origins", [])] == [None] * 3)
+
+    def formed() -> bool:
+        # A leader of 0.4.1 that awaits rows enables not even its own features, for which the others then wait.
+        problems = [o["problem"] for o in c.o.get("/v1/origins").get("origins", [])]
+        return [problem is None or "enable the feature" in problem for problem in problems] == [True] * 3
+
+    must("the origins", formed)
     if FAULT == "down":
         odd.kill()
     return c, odd
@@ -80,7 +86,9 @@ def restore_and_standby() -> None:
     counts_on(r, odd, 2)
     odd.roll(FORMER)
     must("the downgraded origin to exit", lambda: odd.p.poll() is not None)
-    expect("upgrade this node" in odd.p.said(), "an origin that is downgraded after it says why it exits")
+    # Release 0.4.1 stops at its log's files, before it comes to the feature.
+    why = "upgrade this node" if FEATURE == "release-5-1" else "log format version 2 is unknown"
+    expect(why in odd.p.said(), "an origin that is downgraded after it says why it exits")
     odd.tm = TM
     counts_on(r, odd, 3)
     end(r)
@@ -108,6 +116,10 @@ def takeover_and_downgrade() -> None:
     if FAULT == "down":
         odd.kill()
     back = s.origins[1].roll(FORMER)
+    if FAULT == "down":
+        # A restarted origin of any release waits for every peer.
+        must("its wait", lambda: back.p.poll() is not None or f"Waiting for {odd.name}" in back.p.said())
+        odd.start()
     must("the downgraded origin", lambda: back.ready() or back.p.poll() is not None)
     expect(warned == (back.p.poll() is not None), "and the downgrade goes as it said")
     if warned:

@@ -2,7 +2,6 @@ package io.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.http.Call;
@@ -90,8 +89,9 @@ class StandbyFeaturesTest extends TableStory {
     create("t");
     try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
       done(empty.run("restore", "--from", backupWith(Features.BASELINE.size())));
-      assertThatThrownBy(() -> empty.order(Call.post("/v1/adopt").query("table", "t")))
-          .hasMessageContainingAll(Features.RELEASE_5, "--give-up");
+      Outcome plain = empty.run("adopt", "--table", "t");
+      assertThat(plain.code()).isOne();
+      assertThat(plain.err()).contains(Features.RELEASE_5, "--give-up");
       assertThat(empty.run("status").out()).contains("none can be downgraded to 0.4.1");
     }
   }

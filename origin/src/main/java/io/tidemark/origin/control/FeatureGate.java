@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -52,10 +54,14 @@ public final class FeatureGate {
     }
   }
 
+  /** A node that lacked a feature when its table was dropped, and so has nowhere to report. */
+  private record Orphan(String name, String feature, long sinceNanos) {}
+
   private final ControlState state;
   private final Supplier<Survey> surveys;
   private final Supplier<Collection<String>> voters;
   private final Function<String, @Nullable OriginHealth> standings;
+  private final Queue<Orphan> orphans = new ConcurrentLinkedQueue<>();
   private volatile Supplier<Stream<FeatureGate>> others = Stream::empty;
   private volatile Supplier<List<TableServer>> servers = List::of;
   private volatile BooleanSupplier follows = () -> false;
@@ -86,6 +92,27 @@ public final class FeatureGate {
   /** Names the table's servers at any moment. */
   public void countAlso(Supplier<List<TableServer>> tableServers) {
     servers = tableServers;
+  }
+
+  /** For a table that is being dropped. Its hosts may yet load another of its name. */
+  public void leaveNodesToOthers() {
+    for (String feature : offered()) {
+      List<String> older =
+          knownToLackHere(feature, /* countsHosts= */ true)
+              .filter(name -> !voters.get().contains(name))
+              .toList();
+      all()
+          .forEach(heir -> {
+            long now = heir.surveys.get().nowNanos();
+            older.forEach(name -> heir.orphans.add(new Orphan(name, feature, now)));
+          });
+    }
+  }
+
+  private boolean isUpgraded(Orphan orphan) {
+    return all()
+        .flatMap(gate -> Stream.ofNullable(gate.surveys.get().sightings().get(orphan.name)))
+        .anyMatch(last -> last.report().nodeInfo().features().contains(orphan.feature));
   }
 
   public List<TableServer> tableServers() {
@@ -338,6 +365,11 @@ public final class FeatureGate {
     tableServers().stream()
         .filter(server -> server.holdsBack(feature))
         .forEach(server -> lacking.add(server.name));
+    orphans.removeIf(orphan ->
+        survey.nowNanos() - orphan.sinceNanos >= HEARD_WITHIN.toNanos() || isUpgraded(orphan));
+    orphans.stream()
+        .filter(orphan -> orphan.feature.equals(feature))
+        .forEach(orphan -> lacking.add(orphan.name));
     return lacking;
   }
 

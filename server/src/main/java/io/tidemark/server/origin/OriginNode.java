@@ -334,6 +334,7 @@ public final class OriginNode implements RunningNode {
           () -> {
             tableCount.decrementAndGet();
             routes.close();
+            of.features().leaveNodesToOthers();
             if (tables.remove(table.name(), served)) {
               host.http().metrics().remove(table.name());
             }

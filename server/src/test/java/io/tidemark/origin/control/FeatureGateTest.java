@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeatureGateTest {
   private static final NodeInfo OLD = new NodeInfo("0.4.0", null);
@@ -275,6 +277,27 @@ class FeatureGateTest {
     assertThat(gate.due()).isEmpty();
     gate.asksOfRecovery(span -> span.toMinutes() > 11);
     assertThat(gate.due()).containsExactly(ENABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostOfADroppedTableHoldsItBackForTenMinutesOrUntilItIsUpgraded(boolean upgraded) {
+    var other = new Story(0);
+    other.run(Duration.ofSeconds(10));
+    var its =
+        new FeatureGate(other.state, () -> other.watch.survey(), voters::keySet, this::standing);
+    gate.decideWith(() -> Stream.of(its));
+    gate.leaveNodesToOthers();
+    other.run(Duration.ofMinutes(9));
+    assertThat(its.due()).isEmpty();
+    if (upgraded) {
+      its.decideWith(() -> Stream.of(gate));
+      story.actors.get("sub-3").nodeInfo = NEW;
+      story.run(Duration.ofSeconds(2));
+    } else {
+      other.run(Duration.ofMinutes(2));
+    }
+    assertThat(its.due()).containsExactly(ENABLE);
   }
 
   @Test

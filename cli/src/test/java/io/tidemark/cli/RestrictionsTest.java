@@ -1,15 +1,18 @@
 package io.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.RefusedException;
+import io.tidemark.client.Subscriber;
 import io.tidemark.client.Writer;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.Change;
+import io.tidemark.formats.Json;
 import io.tidemark.transfer.Replies;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -168,6 +171,46 @@ class RestrictionsTest extends TableStory {
     assertThatThrownBy(() -> write("caps", rows(2000, 3000, 1000))).hasMessageContaining("limited");
     run("table", "limit", "caps", "--max-size", "none");
     write("caps", rows(2000, 3000, 1000));
+  }
+
+  private long size() {
+    return Json.mapper()
+        .readTree(origin.run("status", "--json").out())
+        .at("/tables/0/size_bytes")
+        .asLong();
+  }
+
+  @Test
+  void theSizeShowsRowsThatPackWorseThanThoseTheyReplace() throws IOException {
+    String segments =
+        IntStream.range(0, 100).mapToObj("'segment:%d': ''"::formatted).collect(joining(", "));
+    String table =
+        IntStream.range(0, 2000)
+            .mapToObj(i -> "{'key': 'r%d', 'tags': {%s}}".formatted(i, segments))
+            .collect(joining("\n"));
+    run("publish", lines(table), "--at", 0);
+    await().atMost(LIMIT).until(() -> size() > 0);
+    assertThat(size()).isLessThan(1_000_000);
+
+    write("default", rows(0, 2000, 1000));
+    await().atMost(LIMIT).until(() -> size() > 2_000_000);
+  }
+
+  @Test
+  void theLimitHoldsForABuildThatHasYetToGoLive() throws Exception {
+    run("publish", build("1"), "--at", 0);
+    run("table", "limit", "default", "--max-size", "1MB");
+    try (Subscriber canary =
+        Subscriber.builder().origins(origin.url()).directory(dir.resolve("host")).start()) {
+      canary.awaitReady(LIMIT);
+      run("publish", build("x".repeat(600_000)), "--at", 0, "--force", "--hold", "--wait");
+
+      // Together they are a third of the limit.
+      assertThatThrownBy(() ->
+              IntStream.range(0, 25)
+                  .forEach(i -> write("default", rows(10 * i, 10 * i + 10, 1000))))
+          .hasMessageContaining("limited to 1.0 MB");
+    }
   }
 
   @Test

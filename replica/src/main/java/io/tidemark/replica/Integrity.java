@@ -54,6 +54,7 @@ final class Integrity {
   private long passes;
   private long scrubCreditBytes;
   private volatile long othersAnomalies;
+  private volatile long othersLastAnomalyAt;
 
   Integrity(Env env, Feed feed, Table table, Served served, Lifecycle lifecycle, Runnable wake) {
     this.env = env;
@@ -66,7 +67,18 @@ final class Integrity {
 
   /** A stage is about to be served. */
   void switching(Stage staged) {
-    othersAnomalies = table.anomalies() - staged.anomalies();
+    // A repair leaves the other shards as they are.
+    boolean repair = staged.version() == table.version();
+    if (!repair) {
+      othersLastAnomalyAt = table.lastAnomalyAt();
+    }
+    long kept = repair ? anomalies() : 0;
+    othersAnomalies = table.anomalies() - kept - staged.anomalies();
+  }
+
+  /** The {@link Table#lastAnomalyAt} of the versions that were served before this one. */
+  long othersLastAnomalyAt() {
+    return othersLastAnomalyAt;
   }
 
   /** As {@link Table#anomalies}, for the served version alone, and from when it was staged. */

@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import io.tidemark.bulk.Chunks;
 import io.tidemark.core.Catalog.Version;
+import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.digest.GroupDigests;
 import io.tidemark.core.digest.ShardDigests;
@@ -10,13 +11,15 @@ import io.tidemark.core.io.Env;
 import io.tidemark.store.Scan;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
+import io.tidemark.store.TableView;
 import io.tidemark.stream.Feed;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +34,24 @@ public final class OriginReplica {
   private static final ReplicaSettings UNPACED =
       ReplicaSettings.defaults().withStagingCores(Double.POSITIVE_INFINITY);
 
+  private static final int SAMPLED_ROWS = 4096;
+  private static final Duration SAMPLE_PAUSE = Duration.ofMillis(100);
+
   /** A version that is kept for a rollback, and until when. */
   public record Kept(long version, long endNanos) {}
 
+  private final Env env;
   private final Replica replica;
   private Target.Pinned pinned;
+  private final AtomicLong nextSampleNanos = new AtomicLong(Long.MIN_VALUE);
+  private volatile double packedShare;
+
+  /** The version and position of the last sample. */
+  private List<Long> sampled = List.of();
 
   /** Starts to load a version. */
   public OriginReplica(Env env, Feed feed, Chunks chunks, Table table, Version version) {
+    this.env = env;
     pinned = new Target.Pinned(version, null);
     // A table server has up to 16 of these for one table.
     ReplicaSettings settings =
@@ -128,17 +141,59 @@ public final class OriginReplica {
   }
 
   /**
-   * How many logged changes did not fit their rows in a version; empty until it has been loaded.
-   * Safe on any thread.
+   * A version's counts; null until it has been loaded. The anomalies cover the position, and the
+   * sizes may be later. Safe on any thread.
    */
-  public OptionalLong anomalies(long version) {
-    Staging staging = replica.planner().staging();
-    if (endsAt(replica.parts().served().trail(), version)) {
-      return OptionalLong.of(replica.parts().integrity().anomalies());
+  public Stage.@Nullable Counts counts(long version) {
+    Trail.Point last = replica.parts().served().trail().last();
+    if (last != null && last.version() == version) {
+      long anomalies = replica.parts().integrity().anomalies();
+      return new Stage.Counts(last.position(), anomalies, table().rows(), table().rowBytes());
     }
-    return staging != null && endsAt(staging.trail(), version)
-        ? OptionalLong.of(staging.anomalies())
-        : OptionalLong.empty();
+    Stage stage = stageOf(version);
+    return stage == null ? null : stage.counts();
+  }
+
+  private @Nullable Stage stageOf(long version) {
+    Staging staging = replica.planner().staging();
+    return staging != null && endsAt(staging.trail(), version) ? staging.stage() : null;
+  }
+
+  /**
+   * Whether a version may have anomalies here that its {@link #counts} lack: since it was built,
+   * another version has had one, with which it shares rows. Safe on any thread.
+   */
+  public boolean hidesAnomalies(long version, long builtAt) {
+    // The table's version is read last, as a switch moves the first figure into the second.
+    long ofTable = table().lastAnomalyAt();
+    boolean served = table().loaded() && table().version() == version;
+    return (served ? replica.parts().integrity().othersLastAnomalyAt() : ofTable) > builtAt;
+  }
+
+  /** A view of a version that it serves or has staged, not yet open; or null. Any thread. */
+  public @Nullable TableView viewOf(long version) {
+    Stage stage = stageOf(version);
+    return endsAt(replica.parts().served().trail(), version)
+        ? table().newView()
+        : stage == null ? null : stage.newViewIfWhole();
+  }
+
+  /** The served table's {@link Table#packedShare}, a moment ago. Safe on any thread. */
+  public double packedShare() {
+    long now = env.clock().nanos();
+    long due = nextSampleNanos.get();
+    if (now >= due && nextSampleNanos.compareAndSet(due, now + SAMPLE_PAUSE.toNanos())) {
+      env.loop().execute(this::sample);
+    }
+    return packedShare;
+  }
+
+  private void sample() {
+    var state = List.of(table().version(), table().position());
+    if (!state.equals(sampled)) {
+      sampled = state;
+      packedShare = table().packedShare(SAMPLED_ROWS * table().groups().size() / Groups.COUNT);
+    }
   }
 
   private static boolean endsAt(Trail trail, long version) {

@@ -665,10 +665,9 @@ final class Staging implements StageBuilder.Owner {
     return stage != null && level() == null;
   }
 
-  /** See {@link Stage#anomalies}. */
-  long anomalies() {
-    Stage staged = stage;
-    return staged == null ? 0 : staged.anomalies();
+  /** Null unless it is open. Other threads may use only what it allows them. */
+  @Nullable Stage stage() {
+    return stage;
   }
 
   /** How many changes a loaded stage has yet to replay to reach the table. */

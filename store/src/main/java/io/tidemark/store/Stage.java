@@ -42,6 +42,9 @@ public final class Stage {
     ENDED
   }
 
+  /** A whole stage's counts, all as of one position. */
+  public record Counts(long position, long anomalies, long rows, long rowBytes) {}
+
   private final Table table;
   private final Engine engine;
   private final Shard[] served;
@@ -52,6 +55,7 @@ public final class Stage {
   private long version;
   private long position;
   private final AtomicLong anomalies = new AtomicLong();
+  private volatile @Nullable Counts counts;
   private boolean overlaid;
   private boolean awaitsDeltas;
   private boolean kept;
@@ -97,6 +101,11 @@ public final class Stage {
   /** As {@link Table#anomalies}, in the rows that it does not share. Safe on any thread. */
   public long anomalies() {
     return anomalies.get();
+  }
+
+  /** As of when it was last {@link #whole}; null if it has never been. Safe on any thread. */
+  public @Nullable Counts counts() {
+    return counts;
   }
 
   /** Takes a snapshot's chunk and places all its rows. */
@@ -522,6 +531,11 @@ public final class Stage {
   /** A view of the staged state, which opens only while the stage is {@link #whole}. */
   public TableView newView() {
     seal();
+    return newViewIfWhole();
+  }
+
+  /** The same for any thread, which must not seal it. */
+  public TableView newViewIfWhole() {
     return new TableView(engine, published);
   }
 
@@ -568,6 +582,7 @@ public final class Stage {
    */
   public void switchOver(boolean otherLog) {
     requireWhole();
+    handOverAnomalies();
     end(served);
     table.switchTo(shards, version, position, otherLog);
   }
@@ -580,6 +595,7 @@ public final class Stage {
   public Stage switchOverKeepingServed() {
     requireWhole();
     require(followsTable(), "the stage is not level with the table");
+    handOverAnomalies();
     var before = new Stage(table, engine, shards, table.version(), position);
     for (int i = 0; i < Shards.COUNT; i++) {
       before.shards[i] = served[i];
@@ -592,6 +608,12 @@ public final class Stage {
     table.switchTo(shards, version, position, false);
     table.keep(before);
     return before;
+  }
+
+  private void handOverAnomalies() {
+    if (anomalies() > 0) {
+      table.takesAnomalies(position);
+    }
   }
 
   /** Gives the staged state another version's number. */
@@ -740,5 +762,8 @@ public final class Stage {
                 totals().rows(),
                 followsTable() ? freshAsOfNanos : Table.UNKNOWN)
             : null;
+    if (published.current != null) {
+      counts = new Counts(position, anomalies(), totals().rows(), totals().rowBytes());
+    }
   }
 }

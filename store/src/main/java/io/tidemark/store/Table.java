@@ -65,6 +65,7 @@ public final class Table implements AutoCloseable {
   private long position;
   private long freshAsOfNanos = UNKNOWN;
   private long anomalies;
+  private volatile long lastAnomalyAt;
   private long missedMillis;
 
   public Table(TableSettings settings, Clock clock) {
@@ -280,6 +281,21 @@ public final class Table implements AutoCloseable {
     engine.emptied = true;
   }
 
+  /** No change past this position is among the {@link #anomalies} of its rows. Any thread. */
+  public long lastAnomalyAt() {
+    return lastAnomalyAt;
+  }
+
+  /** A stage has had anomalies by this position, and is about to be served. */
+  void takesAnomalies(long through) {
+    lastAnomalyAt = Math.max(lastAnomalyAt, through);
+  }
+
+  /** What about so many of its rows take in memory, as a share of their text; 0 if unknown. */
+  public double packedShare(int sampledRows) {
+    return closed || !loaded() ? 0 : Packing.share(shards, sampledRows);
+  }
+
   /** The last position by which changes had taken a quarter off its size; 0 if there is none. */
   public long shrunkAt() {
     return shrinking.lastAt();
@@ -417,7 +433,10 @@ public final class Table implements AutoCloseable {
       ImageDraft draft = drafts.get(i);
       midway.run();
       Totals difference = engine.rows.link(draft);
-      anomalies += draft.anomalies();
+      if (draft.anomalies() > 0) {
+        anomalies += draft.anomalies();
+        lastAnomalyAt = through;
+      }
       totals = totals.plus(difference);
       groupSums.add(draft.shard().number, difference.digest());
       if (stage != null) {

@@ -32,6 +32,7 @@ import io.tidemark.origin.ledger.ReplicatedState;
 import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.ledger.Source;
 import io.tidemark.origin.ledger.StandbyState;
+import io.tidemark.origin.writes.Headroom;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.stream.OriginFeed;
 import java.io.IOException;
@@ -39,7 +40,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +78,7 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
   private final ConcurrentSkipListMap<Long, CompletableFuture<Void>> awaited =
       new ConcurrentSkipListMap<>();
   private volatile @Nullable RestorePoint seed;
-  private volatile Supplier<OptionalLong> tableBytes = OptionalLong::empty;
+  private volatile Supplier<Optional<Headroom.Size>> tableSize = Optional::empty;
   private volatile long heldSeconds;
   private volatile boolean following;
   private volatile boolean takenOver;
@@ -298,13 +299,13 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return control.restrictions();
   }
 
-  void measureBy(Supplier<OptionalLong> bytes) {
-    tableBytes = bytes;
+  void measureBy(Supplier<Optional<Headroom.Size>> size) {
+    tableSize = size;
   }
 
   @Override
-  public OptionalLong tableBytes() {
-    return tableBytes.get();
+  public Optional<Headroom.Size> tableSize() {
+    return tableSize.get();
   }
 
   synchronized long datingMillis() {

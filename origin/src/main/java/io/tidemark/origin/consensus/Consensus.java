@@ -13,6 +13,7 @@ import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Loop;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.core.source.SourcePast;
+import io.tidemark.origin.consensus.peers.Router;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.ledger.Activity;
@@ -25,7 +26,9 @@ import io.tidemark.origin.ledger.Restrictions;
 import io.tidemark.origin.ledger.Source;
 import io.tidemark.origin.ledger.StandbyState;
 import io.tidemark.origin.writes.EntryBatcher;
+import io.tidemark.origin.writes.Headroom;
 import io.tidemark.origin.writes.LeaderClock;
+import io.tidemark.origin.writes.Promotion;
 import io.tidemark.origin.writes.RateCaps;
 import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.origin.writes.WriterQueues;
@@ -37,13 +40,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +75,7 @@ public final class Consensus {
   private final EntryBatcher proposer;
   private final DiskReserve room;
   private final WriterQueues queues;
+  private volatile Function<byte[], @Nullable Promotion> promotions = _ -> null;
   private final RateCaps caps;
   private final LeaderTransfer succession;
   private final Forwarder forwarder;
@@ -210,8 +214,13 @@ public final class Consensus {
   }
 
   /** Says how to tell what the table takes of a host, for its limit of size. It must not block. */
-  public void measureBy(Supplier<OptionalLong> tableBytes) {
-    applier.measureBy(tableBytes);
+  public void measureBy(Supplier<Optional<Headroom.Size>> size) {
+    applier.measureBy(size);
+  }
+
+  /** Says how to tell the commands that make a build live. It gives null for any other. */
+  public void promotesBy(Function<byte[], @Nullable Promotion> finder) {
+    promotions = finder;
   }
 
   /** Takes a proposal as the leader. */
@@ -231,6 +240,14 @@ public final class Consensus {
     }
     if (beginsHold(proposal) && !applier.has(Features.RELEASE_5) && votersHoldTime.getAsBoolean()) {
       proposer.submit(new Proposal.AllowHeldTime());
+    }
+    Promotion promotion =
+        proposal instanceof Proposal.Command command ? promotions.apply(command.bytes()) : null;
+    if (promotion != null) {
+      long term = term();
+      return isLeader()
+          ? queues.promote(promotion, proposal, () -> isLeader() && term() == term)
+          : CompletableFuture.completedFuture(Router.NO_LEADER);
     }
     if (!(proposal instanceof Proposal.Save sent) || !isLeader()) {
       return proposer.submit(proposal, () -> needsTime(proposal));

@@ -1,6 +1,5 @@
 package io.tidemark.origin.control;
 
-import io.tidemark.api.write.Copy;
 import io.tidemark.core.Groups;
 import io.tidemark.core.Health;
 import io.tidemark.core.MemoryUse;
@@ -137,14 +136,10 @@ public final class RolloutPilot implements Decider {
   }
 
   /**
-   * Writes are checked against the live version, so one that does not fit a build shows a fault of
-   * that build. A rollback must go through, and a followed cluster judges its own builds.
+   * Writes are checked against the live version, so one that does not fit shows a build's fault.
    */
   private OptionalLong misfits(Published version) {
-    Terms terms = version.terms();
-    return terms.rollbackOf() != 0 || Copy.VERSION_ID.matcher(terms.id()).matches()
-        ? OptionalLong.of(0)
-        : anomalies.apply(version.number());
+    return version.terms().mustFit() ? anomalies.apply(version.number()) : OptionalLong.of(0);
   }
 
   /** Subscribers can switch by a delta, but origins and newcomers need its whole chain. */

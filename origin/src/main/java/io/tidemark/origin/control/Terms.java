@@ -1,6 +1,7 @@
 package io.tidemark.origin.control;
 
 import io.tidemark.api.publish.Reverted;
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.codec.FieldReader;
@@ -53,6 +54,14 @@ public record Terms(
   /** See {@link Basis#edits}. */
   public @Nullable Transfer edits() {
     return basis == null ? null : basis.edits();
+  }
+
+  /**
+   * Whether every logged change must fit it. A rollback must go through, and a followed cluster
+   * judges its own builds.
+   */
+  public boolean mustFit() {
+    return rollbackOf == 0 && !Copy.VERSION_ID.matcher(id).matches();
   }
 
   /** A name needs the feature {@code release-5}. */

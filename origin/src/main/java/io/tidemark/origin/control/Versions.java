@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * exception, in a bounded time, if no majority answers. Their effects show in the getters.
  */
 public interface Versions extends VersionView {
+  /**
+   * The code with which the commit of a first version is refused for now, and may be tried again.
+   */
+  String NOT_LOADED = "not_loaded";
+
   /** The code of the refusal to wait for what no origin has whole. */
   String TABLE_LOST = "table_lost";
 

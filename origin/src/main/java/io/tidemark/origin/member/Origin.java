@@ -32,6 +32,7 @@ import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Peers;
 import io.tidemark.origin.placed.PlacedRows;
 import io.tidemark.origin.placed.PlacedSnapshots;
+import io.tidemark.origin.placed.PlacedVersions;
 import io.tidemark.origin.placed.PlacementKeeper;
 import io.tidemark.origin.placed.PlacementStatus;
 import io.tidemark.origin.tables.ChunkScrubber;
@@ -42,6 +43,7 @@ import io.tidemark.origin.tables.MovableRows;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.OriginVersions;
 import io.tidemark.origin.tables.OwnSnapshots;
+import io.tidemark.origin.tables.Promotions;
 import io.tidemark.origin.tables.SnapshotCutter;
 import io.tidemark.origin.tables.Snapshots;
 import io.tidemark.stream.MirroredFeed;
@@ -159,7 +161,14 @@ public final class Origin {
     feed = new OriginFeed(loops.stream, disk.folder("log"), self, bulk, settings.stream);
     opened.push(() -> feed.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     placedRows = new PlacedRows(loops.control, self, state, bulk);
-    tables = new MovableRows(loops.control, state, placed, () -> ownTables(disk), placedRows);
+    tables =
+        new MovableRows(
+            loops.control,
+            state,
+            placed,
+            () -> ownTables(disk),
+            placedRows,
+            new PlacedVersions(loops.control, self, placedRows));
     opened.push(() -> tables.close().get(CLOSE_SECONDS, TimeUnit.SECONDS));
     consensus =
         group != null
@@ -211,6 +220,7 @@ public final class Origin {
     memberChanges =
         new MemberChanges(
             self, consensus.membership(), peers, state, member, name -> otherTables.apply(name));
+    consensus.promotesBy(new Promotions(state, tables)::of);
     proposer = new CommandSender(consensus::propose, loops.threads);
     features =
         new FeatureGate(state, watch::survey, () -> consensus.members().names(), peers::standing);

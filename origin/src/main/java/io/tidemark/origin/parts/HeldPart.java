@@ -10,9 +10,11 @@ import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Control;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.tables.ChunkKeeper;
 import io.tidemark.origin.tables.OriginTables;
 import io.tidemark.origin.tables.SweepStep;
+import io.tidemark.origin.tables.VersionCounts;
 import io.tidemark.origin.writes.FoundRow;
 import io.tidemark.origin.writes.ViewRows;
 import io.tidemark.origin.writes.WantedRow;
@@ -119,10 +121,14 @@ final class HeldPart {
       return new PartStatus(
           index, false, 0, stored(), keeper.stalled(), List.of(), Map.of(), List.of(), null);
     }
+    VersionHistory history = control.get().history();
     var anomalies = new TreeMap<Long, Long>();
-    for (Published version : control.get().history().inService()) {
-      tables.anomalies(version.number()).ifPresent(count -> anomalies.put(version.number(), count));
+    var counts = new ArrayList<VersionCounts>();
+    for (Published version : history.inService()) {
+      tables.counts(version.number()).ifPresent(counts::add);
     }
+    counts.forEach(each -> anomalies.put(each.version(), each.misfits()));
+    tables.counts(history.next()).ifPresent(counts::add);
     long position;
     try (TableView view = tables.openLive(0).orElse(null)) {
       position = view == null ? 0 : view.position();
@@ -139,7 +145,8 @@ final class HeldPart {
             .flatMap(mark -> tables.digestsAt(mark, GroupDigests.ZERO.ends()).stream())
             .flatMap(this::vote)
             .toList(),
-        tables.stagedLink().orElse(null));
+        tables.stagedLink().orElse(null),
+        counts);
   }
 
   private Stream<PartStatus.Vote> vote(StateDigest digest) {
@@ -152,20 +159,25 @@ final class HeldPart {
         : Stream.empty();
   }
 
-  /**
-   * Empty unless the live version is this one, and the rows have come that far. Safe on any thread.
-   */
+  /** Empty unless it has that version, and has come that far. Safe on any thread. */
   Optional<ServerReply> find(Ask.Find ask) {
     if (ask.version() == 0) {
       return findUnpublished(ask);
     }
-    try (TableView view = tables.openChecked(ask.version()).orElse(null)) {
+    return find(ask, () -> Optional.ofNullable(tables.viewOf(ask.version())).map(TableView::open))
+        .or(() -> find(ask, () -> tables.openChecked(ask.version())));
+  }
+
+  private static Optional<ServerReply> find(Ask.Find ask, Supplier<Optional<TableView>> opener) {
+    try (TableView view = opener.get().orElse(null)) {
       return view == null
               || view.position() < ask.atLeast()
               || !(view.version() == ask.version()
                   || (ask.orEarlier() && view.version() < ask.version()))
           ? Optional.empty()
           : Optional.of(find(view, ask.rows()));
+    } catch (NotReadyException e) {
+      return Optional.empty();
     }
   }
 

@@ -8,8 +8,10 @@ import io.tidemark.core.digest.Digest;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.origin.control.Placement;
 import io.tidemark.origin.tables.TableFigures;
+import io.tidemark.origin.tables.VersionCounts;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalled those whose chunks it has long sought in vain
  * @param anomalies by version, for each that it has loaded
  * @param staged the last link of the build that it has staged before its commit
+ * @param counts of each version that it has loaded, and of that build; none from release 0.5.0
  */
 public record PartStatus(
     int part,
@@ -33,7 +36,22 @@ public record PartStatus(
     List<TableFigures> figures,
     Map<Long, Long> anomalies,
     List<Vote> votes,
-    @Nullable ChunkId staged) {
+    @Nullable ChunkId staged,
+    List<VersionCounts> counts) {
+  /** With no counts. */
+  public PartStatus(
+      int part,
+      boolean level,
+      long position,
+      Set<ChunkId> stored,
+      Set<ChunkId> stalled,
+      List<TableFigures> figures,
+      Map<Long, Long> anomalies,
+      List<Vote> votes,
+      @Nullable ChunkId staged) {
+    this(part, level, position, stored, stalled, figures, anomalies, votes, staged, List.of());
+  }
+
   /** The digests of the part's groups, in order, in one state. */
   public record Vote(long version, long position, List<Digest> groups) {
     private void write(FieldWriter out) {
@@ -59,12 +77,23 @@ public record PartStatus(
         .allMatch(id -> stored.contains(id) || (gone.contains(id) && stalled.contains(id)));
   }
 
+  /** Empty unless it has loaded the version. */
+  public Optional<VersionCounts> countsOf(long version) {
+    return counts.stream()
+        .filter(each -> each.version() == version)
+        .findAny()
+        .or(() ->
+            Optional.ofNullable(anomalies.get(version))
+                .map(misfits -> new VersionCounts(version, position, misfits, 0, 0, 0)));
+  }
+
   void write(FieldWriter out) {
     out.uint(1, part).bool(2, level).uint(3, position).values(4, stored, ChunkId::encode);
     out.messages(5, figures, TableFigures::write)
         .messages(6, votes, Vote::write)
         .value(8, staged, ChunkId::encode)
-        .values(9, stalled, ChunkId::encode);
+        .values(9, stalled, ChunkId::encode)
+        .messages(10, counts, VersionCounts::write);
     out.messages(
         7, anomalies.entrySet(), (each, to) -> to.uint(1, each.getKey()).uint(2, each.getValue()));
   }
@@ -81,6 +110,7 @@ public record PartStatus(
         in.messages(5, TableFigures::read),
         anomalies,
         in.messages(6, Vote::read),
-        in.optionalValue(8, ChunkId::decode));
+        in.optionalValue(8, ChunkId::decode),
+        in.messages(10, VersionCounts::read));
   }
 }

@@ -21,7 +21,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -43,6 +42,7 @@ public final class MovableRows implements TableRows {
   private final boolean createdPlaced;
   private final Supplier<Own> opener;
   private final TableRows placed;
+  private final LoadedVersions onTableServers;
   private volatile @Nullable Own own;
 
   // On the loop.
@@ -51,12 +51,18 @@ public final class MovableRows implements TableRows {
 
   /** {@code env} is the control loop's. Unless it was created placed, this blocks. */
   public MovableRows(
-      Env env, ControlState state, boolean createdPlaced, Supplier<Own> opener, TableRows placed) {
+      Env env,
+      ControlState state,
+      boolean createdPlaced,
+      Supplier<Own> opener,
+      TableRows placed,
+      LoadedVersions onTableServers) {
     this.env = env;
     this.state = state;
     this.createdPlaced = createdPlaced;
     this.opener = opener;
     this.placed = placed;
+    this.onTableServers = onTableServers;
     own = createdPlaced ? null : opener.get();
   }
 
@@ -99,6 +105,11 @@ public final class MovableRows implements TableRows {
   private TableRows now() {
     Own here = own;
     return here == null || isPlaced() ? placed : here.tables();
+  }
+
+  private LoadedVersions loaded() {
+    Own here = own;
+    return here == null || isPlaced() ? onTableServers : here.tables();
   }
 
   private TableRows viewed() {
@@ -169,8 +180,23 @@ public final class MovableRows implements TableRows {
   }
 
   @Override
-  public OptionalLong anomalies(long version) {
-    return now().anomalies(version);
+  public Optional<VersionCounts> counts(long version) {
+    return loaded().counts(version);
+  }
+
+  @Override
+  public boolean hasStaged(ChunkId link) {
+    return loaded().hasStaged(link);
+  }
+
+  @Override
+  public @Nullable TableView viewOf(long version) {
+    return loaded().viewOf(version);
+  }
+
+  @Override
+  public @Nullable RemoteRows remoteOf(long version) {
+    return loaded().remoteOf(version);
   }
 
   @Override

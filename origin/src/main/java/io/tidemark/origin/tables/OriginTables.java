@@ -20,6 +20,7 @@ import io.tidemark.replica.ExactState;
 import io.tidemark.replica.OriginReplica;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Scan;
+import io.tidemark.store.Stage;
 import io.tidemark.store.Sweep;
 import io.tidemark.store.Table;
 import io.tidemark.store.TableSettings;
@@ -31,7 +32,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +53,7 @@ public final class OriginTables implements TableRows {
   private final @Nullable LastLive lastLive;
   private final Function<Version, OriginReplica> load;
   private volatile @Nullable Version candidate;
+  private List<Version> lastArriving = List.of();
   private boolean closed;
 
   /**
@@ -146,6 +147,7 @@ public final class OriginTables implements TableRows {
     if (closed) {
       return;
     }
+    lastArriving = arriving;
     Control now = control.get();
     if (live(now) != 0) {
       unpublished.close();
@@ -199,7 +201,11 @@ public final class OriginTables implements TableRows {
 
   /** Writes are checked against the retired table until the live one has loaded. */
   private void arrange(NavigableMap<Long, Version> wanted, Control now) {
-    replicas.arrange(wanted, live(now), checked(now).orElse(null));
+    replicas.arrange(
+        wanted,
+        live(now),
+        checked(now).orElse(null),
+        (replica, version) -> miscounts(replica, version, now));
   }
 
   /**
@@ -263,12 +269,61 @@ public final class OriginTables implements TableRows {
   }
 
   @Override
-  public OptionalLong anomalies(long version) {
-    return published(version, control.get())
+  public Optional<VersionCounts> counts(long version) {
+    Control now = control.get();
+    return holders(version, now)
+        .flatMap(replica -> counts(replica, version, now).stream())
+        .reduce(VersionCounts::or);
+  }
+
+  private Optional<VersionCounts> counts(OriginReplica replica, long version, Control now) {
+    Stage.Counts counts = replica.counts(version);
+    if (counts == null) {
+      return Optional.empty();
+    } else if (miscounts(replica, version, now)) {
+      env.loop().execute(() -> reconcileOnLoop(lastArriving));
+      return Optional.empty();
+    }
+    double packed = replica.table().version() == version ? replica.packedShare() : 0;
+    return Optional.of(
+        new VersionCounts(
+            version,
+            counts.position(),
+            counts.anomalies(),
+            counts.rows(),
+            counts.rowBytes(),
+            Math.round(packed * counts.rowBytes())));
+  }
+
+  /** A misfit in a row that two versions share is counted for only one. The other loads apart. */
+  private static boolean miscounts(OriginReplica replica, long version, Control now) {
+    return now.history()
+        .get(version)
+        .filter(Promotions::isOnTrial)
+        .map(Published::chain)
+        .filter(chain -> replica.hidesAnomalies(version, chain.last().position()))
+        .isPresent();
+  }
+
+  /** Those that may have this version, or the candidate for its number. */
+  private Stream<OriginReplica> holders(long version, Control now) {
+    return version == now.history().next() || published(version, now)
         ? replicas.all().stream()
-            .flatMapToLong(replica -> replica.anomalies(version).stream())
-            .max()
-        : OptionalLong.empty();
+        : Stream.empty();
+  }
+
+  @Override
+  public boolean hasStaged(ChunkId link) {
+    return stagedLink().equals(Optional.of(link));
+  }
+
+  @Override
+  public @Nullable TableView viewOf(long version) {
+    return holders(version, control.get())
+        .filter(replica -> replica.health().state() != Health.State.DIVERGED)
+        .flatMap(replica -> Stream.ofNullable(replica.viewOf(version)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Whether what is held under this number is what was published under it. */
@@ -570,7 +625,7 @@ public final class OriginTables implements TableRows {
           closed = true;
           unpublished.close();
           dropHeadStart();
-          replicas.arrange(new TreeMap<>(), 0, null);
+          replicas.arrange(new TreeMap<>(), 0, null, (_, _) -> false);
         },
         env.loop());
   }

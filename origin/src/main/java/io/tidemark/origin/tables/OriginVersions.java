@@ -11,6 +11,7 @@ import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.core.version.VersionChain;
+import io.tidemark.origin.consensus.DeclinedException;
 import io.tidemark.origin.control.Builder;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
@@ -431,12 +432,48 @@ public record OriginVersions(
     return proposer
         .under(ticket)
         .propose(new Command.Commit(version, premises))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explained(failure)))
         .thenApply(_ ->
             history()
                 .withId(version.terms().id())
                 .or(() -> history().get(version.number()))
                 .orElseThrow())
         .thenCompose(this::awaitMajority);
+  }
+
+  /** The leader itself turns down a first version that is not known to fit. */
+  private static Throwable explained(Throwable failure) {
+    if (Failures.cause(failure) instanceof DeclinedException declined) {
+      if (declined.refusal().equals(Promotions.MISFIT)) {
+        return new NotAllowedException("change_does_not_fit", Promotions.MISFIT.message());
+      } else if (declined.refusal().equals(Promotions.NOT_YET)) {
+        return new NotAllowedException(NOT_LOADED, Promotions.NOT_YET.message());
+      }
+    }
+    return failure;
+  }
+
+  /** Whether a logged change has been found not to fit a build that has yet to go live. */
+  boolean hasMisfit(Published version) {
+    return Promotions.isOnTrial(version) && tables.anomalies(version.number()).orElse(0) > 0;
+  }
+
+  /** Fails unless such a build fits every change up to a position. Any other version passes. */
+  CompletableFuture<?> awaitFit(long number, long position) {
+    return poll(
+        "version " + number + " to be checked",
+        () -> {
+          Published version = history().get(number).filter(Promotions::isOnTrial).orElse(null);
+          if (version == null) {
+            return completedFuture(Optional.of(position));
+          }
+          Optional<VersionCounts> counts = tables.counts(number);
+          if (hasMisfit(version) || !OriginTables.isWanted(number, state.control())) {
+            throw moved("version %d is not known to fit the log".formatted(number));
+          }
+          return completedFuture(
+              counts.map(VersionCounts::position).filter(through -> through >= position));
+        });
   }
 
   /** The voters may have changed between the last count and the commit. */

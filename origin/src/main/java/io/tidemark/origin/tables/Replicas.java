@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +33,16 @@ final class Replicas {
    *
    * @param checked a replica that stays even if its version is not wanted, until it can switch to
    *     the live one
+   * @param miscounts whether a version's misfits cannot be counted in a replica, and must be
    */
-  void arrange(NavigableMap<Long, Version> wanted, long live, @Nullable OriginReplica checked) {
+  void arrange(
+      NavigableMap<Long, Version> wanted,
+      long live,
+      @Nullable OriginReplica checked,
+      BiPredicate<OriginReplica, Long> miscounts) {
     for (OriginReplica replica : List.copyOf(replicas)) {
-      Version served = wanted.get(replica.served().number());
-      Version next = stillWanted(replica.next(), wanted);
+      Version served = stillWanted(replica.served(), wanted, replica, miscounts);
+      Version next = stillWanted(replica.next(), wanted, replica, miscounts);
       if (served != null) {
         replica.pin(served, next);
       } else if (replica.equals(checked) && (next == null || next.number() != live)) {
@@ -58,12 +64,19 @@ final class Replicas {
           .findAny()
           .ifPresent(replica -> replica.pin(replica.served(), version));
     }
-    wanted.values().stream().filter(version -> !placed(version.number())).forEach(this::place);
+    wanted.values().stream()
+        .filter(version -> !placed(version.number()))
+        .forEach(version -> place(version, miscounts));
   }
 
   private static @Nullable Version stillWanted(
-      @Nullable Version version, Map<Long, Version> wanted) {
-    return version == null ? null : wanted.get(version.number());
+      @Nullable Version version,
+      Map<Long, Version> wanted,
+      OriginReplica replica,
+      BiPredicate<OriginReplica, Long> miscounts) {
+    return version == null || miscounts.test(replica, version.number())
+        ? null
+        : wanted.get(version.number());
   }
 
   private boolean placed(long number) {
@@ -74,9 +87,10 @@ final class Replicas {
         });
   }
 
-  private void place(Version version) {
+  private void place(Version version, BiPredicate<OriginReplica, Long> miscounts) {
     replicas.stream()
         .filter(replica -> replica.next() == null && replica.served().number() < version.number())
+        .filter(replica -> !miscounts.test(replica, version.number()))
         .max(Comparator.comparingLong(replica -> replica.served().number()))
         .ifPresentOrElse(
             host -> host.pin(host.served(), version), () -> replicas.add(load.apply(version)));

@@ -102,7 +102,7 @@ public final class SnapshotCutter {
     // The oldest goes first, as it holds back the log, and so that no version starves another.
     Published version =
         versions.history().inService().stream()
-            .filter(each -> isDue(each, oldThrough))
+            .filter(each -> isDue(each, oldThrough) && !versions.hasMisfit(each))
             // One that is lost and not in memory cannot be cut, and must not stand in the way.
             .filter(
                 each -> versions.isInMemory(each.number()) || !versions.hasLostChain(each.number()))
@@ -208,8 +208,11 @@ public final class SnapshotCutter {
         versions.hasLostChain(version)
             ? new Command.ReplaceSnapshot(version, snapshot)
             : new Command.AddSnapshot(version, snapshot);
+    // Whoever loaded it could no longer tell that a change in it had not fitted.
     return versions
-        .replicate(Shipment.draw(env.random()), List.of(snapshot.manifest()))
+        .awaitFit(version, snapshot.position())
+        .thenCompose(
+            _ -> versions.replicate(Shipment.draw(env.random()), List.of(snapshot.manifest())))
         .thenCompose(_ -> versions.proposer().propose(add))
         .thenRun(() ->
             LOG.info("version {}: fresh snapshot at position {}", version, snapshot.position()));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * All that an origin does with a table's rows, wherever they are: in its own memory, or on table
  * servers. Safe on any thread, and no call blocks.
  */
-public interface TableRows extends TableChecks {
+public interface TableRows extends TableChecks, LoadedVersions {
   /** The groups whose rows and chunks are in this process. */
   Groups held();
 
@@ -48,7 +48,9 @@ public interface TableRows extends TableChecks {
   boolean hasLoaded(long version);
 
   /** How many logged changes did not fit their rows in a version; empty until it has loaded. */
-  OptionalLong anomalies(long version);
+  default OptionalLong anomalies(long version) {
+    return counts(version).stream().mapToLong(VersionCounts::misfits).findAny();
+  }
 
   /** One for each loaded table. */
   List<TableFigures> figures();

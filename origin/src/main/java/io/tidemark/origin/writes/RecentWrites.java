@@ -61,8 +61,9 @@ final class RecentWrites {
     this.memory = memory;
   }
 
-  Entry add(String writer, List<RowWrite> rows, long cost, long nowNanos) {
+  Entry add(String writer, List<RowWrite> rows, long cost, long mostGrowth, long nowNanos) {
     var entry = new Entry(writer, rows, cost, nowNanos);
+    entry.growth = mostGrowth;
     for (RowWrite write : rows) {
       // A map keeps its first key, which must not outlive its write.
       write.older = newest.remove(write);
@@ -72,7 +73,6 @@ final class RecentWrites {
       }
       entry.widestBytes = Math.max(entry.widestBytes, write.bytes());
       entry.count += write.changes.size();
-      entry.growth += write.mostGrowth();
       entry.heapBytes += write.bytes() + (long) HEAP_BYTES_PER_CHANGE * write.changes.size();
     }
     entries.add(entry);

@@ -74,6 +74,12 @@ final class RowCheck implements AutoCloseable {
 
   private long applyBytes;
   private long checkBytes;
+  private @Nullable RowCheck other;
+
+  /** Negative unless the rows were read for the limit of size. */
+  private long growth = -1;
+
+  private @Nullable Proposal otherVerdict;
 
   /**
    * @param table closed with this; null to check against an empty table
@@ -106,6 +112,17 @@ final class RowCheck implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Adds the same write's check against another version, which runs and closes with this. */
+  void alsoAgainst(RowCheck check) {
+    other = check;
+    checkBytes += check.checkBytes;
+  }
+
+  /** What that check has said; null if there was none, or its table failed. */
+  @Nullable Proposal otherVerdict() {
+    return otherVerdict;
   }
 
   /** The rows of which {@link #run} reads every tag. */
@@ -147,13 +164,23 @@ final class RowCheck implements AutoCloseable {
 
   /** The write without its parts at fault, or its refusal. */
   Proposal run() {
+    if (other != null) {
+      otherVerdict = Vetting.<@Nullable Proposal>unlessTableFails(other::run, () -> null);
+    }
     Proposal verdict = judgeRows();
     if (tight == null || !(verdict instanceof Proposal.Save kept)) {
       return verdict;
     }
     var drafts = HashMap.<RowWrite, RowDraft>newHashMap(risks.size());
     risks.forEach(risk -> drafts.put(risk.own, trial(risk).draft));
-    return tight.fit(kept, key -> drafts.get(new RowWrite(key)), this::timed);
+    Headroom.Fitted fitted = tight.fit(kept, key -> drafts.get(new RowWrite(key)), this::timed);
+    growth = fitted.growth();
+    return fitted.verdict();
+  }
+
+  /** The most that what {@link #run} returned adds to the table. */
+  long mostGrowth() {
+    return growth >= 0 ? growth : grouped.rows().stream().mapToLong(RowWrite::mostGrowth).sum();
   }
 
   private Proposal judgeRows() {
@@ -268,6 +295,9 @@ final class RowCheck implements AutoCloseable {
   public void close() {
     if (table != null) {
       table.close();
+    }
+    if (other != null) {
+      other.close();
     }
   }
 }

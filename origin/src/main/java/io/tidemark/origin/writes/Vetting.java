@@ -164,7 +164,7 @@ final class Vetting {
   private @Nullable Headroom headroom(Proposal.Save save) {
     return save.claim() instanceof IdempotencyKey.Copied
         ? null
-        : Headroom.of(applied.restrictions(), applied::tableBytes);
+        : Headroom.of(applied.restrictions(), applied::tableSize);
   }
 
   /** The check must be run, or its rows closed. */
@@ -293,7 +293,7 @@ final class Vetting {
     return new Proposal.Decline(save.claim(), new Outcome.Refused(Reason.TABLE_BEHIND, why));
   }
 
-  private static boolean isChecked(Proposal.Save save) {
+  static boolean isChecked(Proposal.Save save) {
     return !(save.claim() instanceof IdempotencyKey.Copied) && needsRows(save);
   }
 
@@ -306,7 +306,7 @@ final class Vetting {
   }
 
   /** Changes are parsed before they get here, so malformed tags are a row that has rotted. */
-  private static <T> T unlessTableFails(Supplier<T> work, Supplier<T> otherwise) {
+  static <T extends @Nullable Object> T unlessTableFails(Supplier<T> work, Supplier<T> otherwise) {
     try {
       return work.get();
     } catch (NotReadyException | DivergedException | ViewExpiredException | MalformedException e) {

@@ -26,7 +26,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,6 +34,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -156,8 +157,8 @@ public final class WriterQueues {
     }
 
     /** What the table takes of a host, if that is known. It never waits. */
-    default OptionalLong tableBytes() {
-      return OptionalLong.empty();
+    default Optional<Headroom.Size> tableSize() {
+      return Optional.empty();
     }
 
     /** Names the members whose disks are nearly full, if they leave no majority with room. */
@@ -171,6 +172,7 @@ public final class WriterQueues {
     final CompletableFuture<Outcome> result = new CompletableFuture<>();
     @Nullable WriteSurvey survey;
     @Nullable RowFetch fetch;
+    final GoingLive.Second second = new GoingLive.Second();
     boolean inTurn;
 
     /** When its first try came; null until it has had to wait for a followed cluster's copy. */
@@ -214,6 +216,7 @@ public final class WriterQueues {
   private final RecentWrites recent;
   private final FirstArrivals arrivals = new FirstArrivals();
   private final Vetting vetting;
+  private final GoingLive goingLive;
   private final Map<String, Queue> queues = new HashMap<>();
   private final Set<Queue> awaitingLook = new LinkedHashSet<>();
   private final LinkedHashSet<Queue> awaitingWorker = new LinkedHashSet<>();
@@ -271,6 +274,7 @@ public final class WriterQueues {
     this.applied = applied;
     this.proposer = proposer;
     this.vetting = new Vetting(tables, recent, clock, applied, loop, workers);
+    this.goingLive = new GoingLive(clock, recent, applied::head, proposer, this::later);
   }
 
   /** Safe on any thread. A failure leaves the outcome unknown. */
@@ -308,7 +312,7 @@ public final class WriterQueues {
     onLoop(() -> {
       recent.headIs(applied.head());
       List<RowWrite> rows = sweep.asWrite().changes().stream().map(RowWrite::of).toList();
-      RecentWrites.Entry entry = recent.add("sweep", rows, 0, clock.nanos());
+      RecentWrites.Entry entry = recent.add("sweep", rows, 0, 0, clock.nanos());
       trimLater();
       proposed.complete(
           proposer
@@ -316,6 +320,14 @@ public final class WriterQueues {
               .whenComplete((ended, _) -> outcomes.add(() -> settle(entry, ended))));
     });
     return proposed.thenCompose(outcome -> outcome);
+  }
+
+  /** See {@link GoingLive}. Safe on any thread. */
+  public CompletableFuture<Outcome> promote(
+      Promotion promotion, Proposal command, BooleanSupplier stillLeads) {
+    var started = new CompletableFuture<CompletableFuture<Outcome>>();
+    onLoop(() -> started.complete(goingLive.start(promotion, command, stillLeads)));
+    return started.thenCompose(outcome -> outcome);
   }
 
   private void settle(RecentWrites.Entry entry, @Nullable Outcome ended) {
@@ -376,6 +388,7 @@ public final class WriterQueues {
       decline(next, OWN_BACKLOG);
     } else {
       next.fetch = vetting.fetch(next.save);
+      goingLive.fetch(next.second, next.save);
       queue.waiting.add(next);
       queue.bytes += next.weight;
     }
@@ -472,6 +485,11 @@ public final class WriterQueues {
             : vetting.prepare(first.save, first.survey);
     if (check == null
         || (check.isFutile() && clock.nanos() - first.atNanos < TABLE_PATIENCE.toNanos())) {
+      lookAgain(queue);
+      return false;
+    }
+    if (!check.isFutile() && !goingLive.prepare(first.second, check)) {
+      check.rows().close();
       lookAgain(queue);
       return false;
     }
@@ -646,14 +664,16 @@ public final class WriterQueues {
     return first;
   }
 
-  private void propose(Queue queue, Waiting write, Vetting.Check check, Proposal verdict) {
+  private void propose(Queue queue, Waiting write, Vetting.Check check, Proposal usual) {
+    Proposal verdict = goingLive.judge(write.second, check, usual);
     if (!(verdict instanceof Proposal.Save kept)) {
       answer(write, proposer.apply(verdict));
       return;
     }
     RowCheck rows = check.rows();
     RecentWrites.Entry entry =
-        recent.add(queue.writer, rows.rowsOf(kept), rows.applyBytes(), clock.nanos());
+        recent.add(
+            queue.writer, rows.rowsOf(kept), rows.applyBytes(), rows.mostGrowth(), clock.nanos());
     queue.proposed.add(kept.claim());
     Consumer<Boolean> windows = vetting.proposed(kept);
     trimLater();
@@ -669,7 +689,9 @@ public final class WriterQueues {
               queue.proposed.remove(kept.claim());
               dropIfIdle(queue);
             });
-    answer(write, proposer.apply(kept).whenComplete(note));
+    CompletableFuture<Outcome> outcome = proposer.apply(kept);
+    goingLive.proposed(write.second, outcome);
+    answer(write, outcome.whenComplete(note));
     if (!rows.overgrown().isEmpty()) {
       rows.overgrown().stream().forEach(this::sweepEarly);
     }

@@ -54,6 +54,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One simulated origin under writes, with each of its votes checked against a model. */
 class OriginTablesTest {
@@ -216,6 +218,32 @@ class OriginTablesTest {
       assertThat(night()).isEqualTo("night " + night);
     }
     assertThat(votedFor).as("with the one kept for a rollback").containsExactly(3L, 6L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n/a, n/a+3, 1", "7, 10, 0"})
+  void aQueuedBuildHasItsOwnCountOfMisfitsWhateverRowsItShares(String own, String sum, long misfits)
+      throws IOException {
+    goLive(build("1"));
+    for (String night : List.of("2", "n/a", own)) {
+      commit(build(night), 0);
+    }
+    sim.runFor(SOON);
+
+    var increment = Write.of(List.of(Change.increment("user-0", "night", 3))).exactly();
+    feed.append(head.append(sim.nanos() / 1_000_000, List.of(increment)));
+    List<String> sums = List.of("4", "5", "n/a+3", sum);
+    builds.forEach(
+        built -> built.rows().get("user-0").put("night", sums.get((int) built.number() - 1)));
+    sim.runFor(SOON);
+    assertThat(List.of(2L, 3L, 4L))
+        .map(version -> tables.anomalies(version).orElseThrow())
+        .containsExactly(0L, 1L, misfits);
+
+    promote(2);
+    apply(new Command.Halt(3, "misfit"));
+    sim.runFor(SOON);
+    assertThat(tables.anomalies(4)).hasValue(misfits);
   }
 
   @Test

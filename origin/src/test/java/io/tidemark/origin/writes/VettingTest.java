@@ -8,6 +8,7 @@ import io.tidemark.api.write.Copy;
 import io.tidemark.api.write.Receipt;
 import io.tidemark.core.Change;
 import io.tidemark.core.Limits;
+import io.tidemark.core.Restriction;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.Write;
@@ -35,6 +36,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -66,6 +68,9 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   private Runnable beforeView = () -> {};
   private final Map<String, Long> numbers = new HashMap<>();
   private final Set<IdempotencyKey> early = new HashSet<>();
+  private final Build build = new Build();
+  private List<Restriction> restrictions = List.of();
+  private Headroom.Size size = new Headroom.Size(0, 1);
   private boolean takenOver;
   private long nanos = Duration.ofDays(1).toNanos();
 
@@ -131,9 +136,20 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
     return table.newView();
   }
 
+  @Override
+  public List<Restriction> restrictions() {
+    return restrictions;
+  }
+
+  @Override
+  public Optional<Headroom.Size> tableSize() {
+    return Optional.of(size);
+  }
+
   @AfterEach
   void close() {
     table.close();
+    build.rows.close();
   }
 
   private void load(Change... changes) {
@@ -238,6 +254,161 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
         .skip(before)
         .map(each -> each.proposal instanceof Proposal.Decline no ? no.refusal().reason() : null)
         .toList();
+  }
+
+  /** A version about to go live, in a table that moves only when a test moves it. */
+  private final class Build implements Promotion {
+    final Table rows = new Table(TableSettings.defaults(), SystemClock.INSTANCE);
+    final Proposal command = new Proposal.Command(new byte[] {1});
+    final Outcome misfit = new Outcome.Refused(Reason.NOT_A_NUMBER, "misfit");
+    final Outcome unknown = new Outcome.Refused(Reason.BUSY, "unknown");
+    boolean leads = true;
+
+    /** It has text where the live version has the counter n. Returns once writes meet both. */
+    CompletableFuture<Outcome> start() {
+      load(set("n", "1"));
+      Stage stage = rows.stage(2, 0);
+      stage.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+      stage.switchOver();
+      rows.apply(List.of(set("n", "n/a")), 1);
+      CompletableFuture<Outcome> result = queues.promote(this, command, () -> leads);
+      runAll();
+      return result;
+    }
+
+    void catchUp() {
+      rows.apply(log.subList((int) rows.position(), log.size()), log.size());
+      pass(Duration.ofMillis(2));
+    }
+
+    void commitMarker() {
+      proposed.getFirst().outcome.complete(new Outcome.Answered(1, new byte[0]));
+      pass(Duration.ofMillis(2));
+    }
+
+    boolean isProposed() {
+      return proposed.stream().anyMatch(each -> each.proposal.equals(command));
+    }
+
+    @Override
+    public long fitsThrough() {
+      return rows.anomalies() > 0 ? MISFIT : rows.position();
+    }
+
+    @Override
+    public boolean canCheckWrites() {
+      return true;
+    }
+
+    @Override
+    public TableView view() {
+      return rows.newView();
+    }
+
+    @Override
+    public RemoteRows remote() {
+      return null;
+    }
+
+    @Override
+    public boolean isSwitching() {
+      return false;
+    }
+
+    @Override
+    public Proposal marker() {
+      return new Proposal.Command(new byte[0]);
+    }
+
+    @Override
+    public Outcome refusal(boolean fails) {
+      return fails ? misfit : unknown;
+    }
+  }
+
+  @Test
+  void aWriteThatFitsOnlyTheLiveVersionIsSavedAndKeepsTheBuildFromGoingLive() {
+    CompletableFuture<Outcome> result = build.start();
+    assertThat(verdicts(write(COUNT))).containsExactly((Reason) null);
+    build.commitMarker();
+    commit();
+    pass(Duration.ofMillis(2));
+    assertThat(build.isProposed()).as("on a count from before that write").isFalse();
+
+    build.catchUp();
+    assertThat(result).isCompletedWithValue(build.misfit);
+    assertThat(build.isProposed()).isFalse();
+  }
+
+  @Test
+  void aBuildGoesLiveAmongWritesThatNeverWaitAndThoseBehindItMustFitIt() {
+    CompletableFuture<Outcome> result = build.start();
+    Change other = Change.increment("ann", "m", 1);
+    assertThat(verdicts(write(other), write(other))).containsExactly(null, null);
+    build.commitMarker();
+    assertThat(build.isProposed()).as("with those writes under way").isTrue();
+    Proposed command = proposed.getLast();
+
+    assertThat(verdicts(write(other), write("late", COUNT)))
+        .containsExactly(null, Reason.NOT_A_NUMBER);
+
+    // A halt has come first, so the build is not live after all.
+    var answer = new Outcome.Answered(2, new byte[0]);
+    command.outcome.complete(answer);
+    runAll();
+    pass(Duration.ofMillis(2));
+    assertThat(result).isCompletedWithValue(answer);
+    assertThat(verdicts(write("later", COUNT))).containsExactly((Reason) null);
+  }
+
+  @Test
+  void aLeaderThatHasLostItsTermKnowsNothingOfTheBuild() {
+    CompletableFuture<Outcome> result = build.start();
+    build.leads = false;
+    build.commitMarker();
+
+    assertThat(result).isCompletedWithValue(build.unknown);
+    assertThat(build.isProposed()).isFalse();
+  }
+
+  private void limitTo(long roomBytes, double packedShare) {
+    restrictions = List.of(new Restriction(Restriction.Kind.SIZE, "", 1_000_000, 0, 0, ""));
+    size = new Headroom.Size(1_000_000 - roomBytes, packedShare);
+  }
+
+  @Test
+  void overwritesUnderWayNeverMakeATableFull() {
+    Change large = Change.put("ann", Map.of("v", "x".repeat(9_000)));
+    Change small = Change.put("bob", Map.of("v", "x".repeat(5_000)));
+    load(large);
+    limitTo(8_000, 1);
+    assertThat(verdicts(write(large), write("app", small)))
+        .as("once measured")
+        .containsExactly(null, null);
+    commit();
+    catchUp();
+
+    limitTo(13_000, 1);
+    Change added = Change.put("cy", Map.of("v", "x".repeat(5_000)));
+    assertThat(verdicts(write(large), write("app", added)))
+        .as("at its worst")
+        .containsExactly(null, Reason.TABLE_BEHIND);
+    assertThat(verdicts(write("huge", Change.put("di", Map.of("v", "x".repeat(20_000))))))
+        .containsExactly(Reason.TABLE_FULL);
+  }
+
+  @Test
+  void atTheLimitTagsThatPackWellMakeNoRoomForOthers() {
+    load(set("s".repeat(100), ""), set("n", "10"));
+    limitTo(0, 0.1);
+
+    assertThat(
+            verdicts(
+                write("a", Change.put("ann", Map.of("blob", "x".repeat(90)))),
+                write("b", set("n", "11")),
+                write("c", Change.removeTags("ann", "absent")),
+                write("d", Change.delete("ann"))))
+        .containsExactly(Reason.TABLE_FULL, null, null, null);
   }
 
   @Test

@@ -89,7 +89,8 @@ final class Committer implements AutoCloseable {
       } catch (NotAllowedException e) {
         stranded = true;
         // A caller that is still there can open another.
-        if (ticket == null || !e.code().equals(Proposal.Ticketed.LATE.reason().code())) {
+        boolean late = ticket != null && e.code().equals(Proposal.Ticketed.LATE.reason().code());
+        if (!late && !e.code().equals(Versions.NOT_LOADED)) {
           throw e;
         }
       }

@@ -7,5 +7,6 @@
 **Cause:** Each file had to fit every flag.
 
 **Fix:** A flag applies where it fits. `TableColumns` refuses `--expires-column` or `--prefix` if it fits no file.
+At first each part of a build judged that by its own files. An independent test of the fix found that a part without the list was then refused both with `--prefix` and without it. Now the leader refuses only what fits no part.
 
-**Test:** `TableColumnsTest`.
+**Test:** `TableColumnsTest`, `PartsAgreeTest.aPrefixMustFitSomePart`.

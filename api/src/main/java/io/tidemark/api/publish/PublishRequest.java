@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param liveCounters whether a counter that can be read in two ways is to keep its live value
  * @param reading for one of several parts, how it reads its files: a value for each option and
  *     column. No other part may have another value for one of those
+ * @param unfit for such a part, a complaint for each option that fits none of its files
  * @param merged null unless its rows were made by a merge
  * @param reverted null unless it is a revert, which only an operator may publish
  */
@@ -61,6 +62,7 @@ public record PublishRequest(
     @Nullable Set<String> timestampTags,
     @Nullable Boolean liveCounters,
     @Nullable Map<String, String> reading,
+    @Nullable List<String> unfit,
     @Nullable Merged merged,
     @Nullable Reverted reverted) {
 
@@ -104,6 +106,7 @@ public record PublishRequest(
       Point.parse(point);
     }
     reading = reading == null ? null : Map.copyOf(reading);
+    unfit = unfit == null ? null : List.copyOf(unfit);
     files = List.copyOf(files);
     force = Set.copyOf(force);
   }
@@ -128,8 +131,8 @@ public record PublishRequest(
     return copy().force(more).build();
   }
 
-  public PublishRequest readAs(Map<String, String> how) {
-    return copy().reading(how).build();
+  public PublishRequest readAs(Map<String, String> how, List<String> complaints) {
+    return copy().reading(how).unfit(complaints).build();
   }
 
   public PublishRequest mergedFrom(@Nullable Merged lines) {
@@ -157,7 +160,7 @@ public record PublishRequest(
   }
 
   private PublishRequest withoutFiles() {
-    return copy().files(List.of()).readAt(null).timestampTags(null).reading(null).build();
+    return copy().files(List.of()).readAt(null).timestampTags(null).reading(null).unfit(null).build();
   }
 
   /** That of a whole build, from those of its parts in their order. */

@@ -29,6 +29,7 @@ public final class PublishRequestBuilder {
   private @Nullable Set<String> timestampTags;
   private @Nullable Boolean liveCounters;
   private @Nullable Map<String, String> reading;
+  private @Nullable List<String> unfit;
   private @Nullable Merged merged;
   private @Nullable Reverted reverted;
 
@@ -59,6 +60,7 @@ public final class PublishRequestBuilder {
     timestampTags = from.timestampTags();
     liveCounters = from.liveCounters();
     reading = from.reading();
+    unfit = from.unfit();
     merged = from.merged();
     reverted = from.reverted();
   }
@@ -168,6 +170,11 @@ public final class PublishRequestBuilder {
     return this;
   }
 
+  PublishRequestBuilder unfit(@Nullable List<String> unfit) {
+    this.unfit = unfit;
+    return this;
+  }
+
   PublishRequestBuilder merged(@Nullable Merged merged) {
     this.merged = merged;
     return this;
@@ -202,6 +209,7 @@ public final class PublishRequestBuilder {
         timestampTags,
         liveCounters,
         reading,
+        unfit,
         merged,
         reverted);
   }

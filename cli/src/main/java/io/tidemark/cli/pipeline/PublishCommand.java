@@ -254,7 +254,11 @@ public final class PublishCommand extends Action {
               valuesAreDeadlines,
               prefixes,
               merge);
-      var columns = TableColumns.of(files, options, part.isWhole(), PublishRequest.ANY_TAG);
+      boolean describes =
+          (merge || !part.isWhole())
+              && StateExport.features(origins).contains(Features.RELEASE_5_1);
+      boolean compared = describes && !part.isWhole();
+      var columns = TableColumns.of(files, options, !compared, PublishRequest.ANY_TAG);
       Set<String> timestamps = columns.timestampTags();
       // Origins of 0.4.1 refuse a request with either.
       boolean tells =
@@ -269,13 +273,10 @@ public final class PublishCommand extends Action {
       } else if (request.checksParts()) {
         LostParts.check(paths, files.stream().map(TableFile::path).toList());
       }
-      boolean describes =
-          (merge || !part.isWhole())
-              && StateExport.features(origins).contains(Features.RELEASE_5_1);
-      if (describes && !part.isWhole()) {
+      if (compared) {
         var reading = new HashMap<>(columns.reading());
         reading.put("--attempt", attempt.isEmpty() ? "none" : attempt);
-        request = request.readAs(reading);
+        request = request.readAs(reading, columns.unfit());
       }
       String advice = "Run it again with --id " + id + ", which publishes it at most once";
       var upload = new Upload(origins, timeout, advice, this::progress).by(writer).of(merging);

@@ -83,4 +83,18 @@ class PartsAgreeTest {
         .allSatisfy(each -> assertThat(each.join().code()).as(each.join().err()).isZero());
     assertThat(origin.rows()).hasSize(2);
   }
+
+  @ParameterizedTest
+  @CsvSource({"ids, 0, ''", "misspelt, 1, check --prefix"})
+  void aPrefixMustFitSomePart(String column, int code, String message) {
+    String[] flags = {"--prefix=" + column + "=seg:", "--name-field=id"};
+    assertThat(
+            List.of(
+                part(1, PARQUET.resolve("ids-integers.parquet"), flags),
+                part(2, PARQUET.resolve("two-pairs.parquet"), flags)))
+        .allSatisfy(each -> {
+          assertThat(each.join().code()).as(each.join().err()).isEqualTo(code);
+          assertThat(each.join().err()).contains(message);
+        });
+  }
 }

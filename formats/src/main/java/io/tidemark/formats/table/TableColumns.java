@@ -1,5 +1,6 @@
 package io.tidemark.formats.table;
 
+import java.util.ArrayList;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param timestampTags the tags that Parquet files give as timestamps
  * @param reading how the files are read: each option's value, and each column's meaning where it
  *     has values. The commands that upload one build must not contradict each other in it
+ * @param unfit a complaint for each option that fits none of these files
  */
-public record TableColumns(Set<String> timestampTags, Map<String, String> reading) {
+public record TableColumns(
+    Set<String> timestampTags, Map<String, String> reading, List<String> unfit) {
   /** What a column's values become. */
   enum Meaning {
     PLAIN("plain values"),
@@ -39,7 +42,7 @@ public record TableColumns(Set<String> timestampTags, Map<String, String> readin
   private record OfFile(TableFile file, Map<String, Meaning> columns, List<String> timestamps) {}
 
   /**
-   * Refuses a column with two meanings, and an option that fits no file.
+   * Refuses a column with two meanings, and an option that fits no file of a whole table.
    *
    * @param whole false if other commands have more of the table's files
    * @param anyTag stands for the tags of a map or list of timestamps, whose names are in the rows
@@ -57,8 +60,12 @@ public record TableColumns(Set<String> timestampTags, Map<String, String> readin
             .filter(Objects::nonNull)
             .toList();
     Map<String, Meaning> meanings = agreed(all);
-    if (all.size() == described.size() && (whole || parquet)) {
-      requireFit(options, meanings, parquet || has(files, TableFile.Format.CSV));
+    List<String> unfit =
+        all.size() == described.size()
+            ? unfit(options, meanings, parquet || has(files, TableFile.Format.CSV))
+            : List.of();
+    if (whole && !unfit.isEmpty()) {
+      throw new FormatException(unfit.getFirst());
     }
     var reading = new TreeMap<>(options.byFlag());
     meanings.forEach((column, meaning) -> {
@@ -68,7 +75,8 @@ public record TableColumns(Set<String> timestampTags, Map<String, String> readin
     });
     return new TableColumns(
         all.stream().flatMap(each -> each.timestamps.stream()).collect(Collectors.toSet()),
-        reading);
+        reading,
+        unfit);
   }
 
   private static boolean has(List<TableFile> files, TableFile.Format format) {
@@ -112,18 +120,19 @@ public record TableColumns(Set<String> timestampTags, Map<String, String> readin
     return meanings;
   }
 
-  private static void requireFit(
+  private static List<String> unfit(
       TableOptions options, Map<String, Meaning> meanings, boolean hasColumns) {
+    var unfit = new ArrayList<String>();
     if (!hasColumns
         && !Objects.requireNonNullElse(options.expiresColumn(), "expires").equals("expires")) {
-      throw new FormatException(
+      unfit.add(
           "--expires-column is for Parquet and CSV; in JSON Lines the field is always \"expires\"");
     }
     for (String name : options.prefixes().keySet()) {
       if (meanings.getOrDefault(name, Meaning.PLAIN) == Meaning.PLAIN) {
-        throw new FormatException(
-            "no list or map is named %s: check --prefix".formatted(TableOptions.quote(name)));
+        unfit.add("no list or map is named %s: check --prefix".formatted(TableOptions.quote(name)));
       }
     }
+    return unfit;
   }
 }

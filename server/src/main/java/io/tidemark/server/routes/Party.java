@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import java.util.Objects;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.publish.build.SentRows;
@@ -129,8 +130,19 @@ final class Party {
     return Duration.ofNanos(System.nanoTime() - joinedNanos);
   }
 
-  /** That of the whole build, with every member's files in turn. */
+  private static List<String> unfit(Member member) {
+    return Objects.requireNonNullElse(member.asked().unfit(), List.of());
+  }
+
+  /**
+   * That of the whole build, with every member's files in turn. Refuses an option that fits none.
+   */
   synchronized PublishRequest request() {
+    for (String complaint : unfit(members.firstEntry().getValue())) {
+      if (members.values().stream().allMatch(member -> unfit(member).contains(complaint))) {
+        throw ApiException.badRequest(complaint);
+      }
+    }
     return PublishRequest.ofParts(members.values().stream().map(Member::asked).toList());
   }
 

@@ -123,7 +123,7 @@ public final class Locator {
 
   private Failure adrift(TopicPartition id, Partition partition) {
     return new Failure(
-        "%s stands at offset %d, and since Kafka has lost records, may have lost some in an election that no connector saw, or never had them, or a command that placed the sources did not finish, it is unknown from where the partition's records are new to the table. %s"
+        "%s stands at offset %d, and since Kafka has lost records, may have lost some in an election that no connector saw, or never had them, or a command that placed the sources did not finish, it is unknown from where the partition's records are new to the table. %s. If all its saved records have merely expired, and its brokers were restarted cleanly, the answer is --start-at earliest"
             .formatted(feed.source(id), partition.offset(), ASK));
   }
 

@@ -325,7 +325,8 @@ class KafkaNightsTest {
     produce(0, 101, 160);
     expireBefore(100);
 
-    assertThat(ingest("--until-end").err()).contains("no connector saw", "--start-after", "merely expired");
+    assertThat(ingest("--until-end").err())
+        .contains("no connector saw", "--start-after", "merely expired");
     assertThat(increments()).isEqualTo(upTo(100));
 
     assertThat(ingest("--start-at", "earliest").code()).isZero();

@@ -56,7 +56,7 @@ class ExpiringAuditTest extends ExpiringStory {
     boolean fixedWindows = dice.nextBoolean();
     int jobHours = dice.nextInt(6);
     publish(job(_ -> false, 0), Stamp.at(0));
-    jobsLagSeconds = seed % 2 == 0 ? 0 : dice.nextInt(1, 600);
+    jobsLagSeconds = seed < 12 ? 0 : dice.nextInt(1, 600);
     int read = 0;
     for (int ago = dice.nextInt(6, 48); ago >= 0; ago--) {
       for (int cap = 0; cap < lifetimes.length; cap++) {

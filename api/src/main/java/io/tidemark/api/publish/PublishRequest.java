@@ -160,7 +160,13 @@ public record PublishRequest(
   }
 
   private PublishRequest withoutFiles() {
-    return copy().files(List.of()).readAt(null).timestampTags(null).reading(null).unfit(null).build();
+    return copy()
+        .files(List.of())
+        .readAt(null)
+        .timestampTags(null)
+        .reading(null)
+        .unfit(null)
+        .build();
   }
 
   /** That of a whole build, from those of its parts in their order. */

@@ -1,9 +1,9 @@
 package io.tidemark.formats.table;
 
-import java.util.ArrayList;
 import io.tidemark.formats.FormatException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.tidemark.server.routes;
 
-import java.util.Objects;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.node.http.ApiException;
 import io.tidemark.publish.build.SentRows;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;

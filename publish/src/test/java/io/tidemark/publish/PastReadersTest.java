@@ -110,7 +110,7 @@ class PastReadersTest extends ExpiringStory {
     now += 100;
     assertInDoubt(now);
 
-    origin.past = origin.past.sure(origin.log.head(), 1000 * now, 100_000);
+    origin.past = origin.past.sure(origin.log.head(), 1000 * now);
 
     assertInDoubt(began);
     assertInDoubt(now - 1);
@@ -128,9 +128,9 @@ class PastReadersTest extends ExpiringStory {
   void aDoubtThatDatedNothingWronglyRefusesNothing() {
     long from = 1000 * (now + 10);
 
-    assertThat(origin.past.doubted(5, from).sure(5, from + 60_000, 60_000).doubts().spans())
+    assertThat(origin.past.doubted(5, from).sure(5, from + 60_000).doubts().spans())
         .isEmpty();
-    assertThat(origin.past.doubted(5, from).sure(9, from + 60_000, 100).doubts().spans()).isEmpty();
+    assertThat(origin.past.doubted(5, from).sure(9, from + 1500).doubts().spans()).isEmpty();
   }
 
   @Test

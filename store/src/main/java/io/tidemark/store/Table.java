@@ -48,9 +48,9 @@ public final class Table implements AutoCloseable {
   private final Taps taps;
 
   /** The empty ones that it has until it is loaded. */
-  private final Shard[] firstShards = new Shard[Shards.COUNT];
+  private volatile Shard @Nullable [] firstShards;
 
-  private Shard[] shards = firstShards;
+  private Shard[] shards = new Shard[Shards.COUNT];
   private @Nullable AtomicLongArray directory;
   private Totals totals = Totals.NONE;
   private Totals publishedTotals = Totals.NONE;
@@ -77,6 +77,7 @@ public final class Table implements AutoCloseable {
     scrubber = new ShardReader(engine.dictionary);
     taps = new Taps(this, engine.clock);
     Arrays.setAll(shards, Shard::new);
+    firstShards = shards;
   }
 
   /** Has these threads take memory from the system and give it back, and share in large steps. */
@@ -132,7 +133,10 @@ public final class Table implements AutoCloseable {
   public PreparedChunk plan(PreparedChunk chunk) {
     State state = published.current;
     if (state == null) {
-      plan(chunk, firstShards, 0);
+      Shard[] empty = firstShards;
+      if (empty != null) {
+        plan(chunk, empty, 0);
+      }
       return chunk;
     }
     long[] pin = engine.pins.pinAnywhere(state.step());
@@ -915,6 +919,7 @@ public final class Table implements AutoCloseable {
     }
     steps.clear();
     shards = staged;
+    firstShards = null;
     markDistrusted();
     if (engine.sharing != null && turns) {
       engine.sharing.turnDirectory();

@@ -68,6 +68,7 @@ public final class Consensus {
   private final TableChecks tables;
   private final OriginFeed feed;
   private final ReplicatedState control;
+  private final InheritedTickets tickets;
   private final CatchUp catchUp;
   private final Applier applier;
   private final Replication replication;
@@ -130,6 +131,7 @@ public final class Consensus {
     this.tables = tables;
     this.feed = feed;
     this.control = control;
+    tickets = new InheritedTickets(control);
     options = group.options;
     env = group.env;
     replication = group.replication;
@@ -223,17 +225,23 @@ public final class Consensus {
     promotions = finder;
   }
 
+  /**
+   * Ends the tickets that may have lapsed in an outage, ahead of whatever this table's queue takes
+   * next. Returns whether there were any.
+   */
+  boolean endLapsedTickets() {
+    List<byte[]> ends =
+        isLeader() ? tickets.ends(wallMillis(), group.clock.missedMillis()) : List.of();
+    ends.forEach(end -> proposer.submit(new Proposal.Command(end)));
+    return !ends.isEmpty();
+  }
+
   /** Takes a proposal as the leader. */
   private CompletableFuture<Outcome> lead(Proposal proposal) {
     if (proposal instanceof Proposal.Sweep sweep && isLeader()) {
       return queues.sweep(sweep);
     }
-    if (group.clock.mayStep()) {
-      // They may have lapsed in the outage. Their ends come before whatever could use them.
-      control
-          .endsOfTickets(group.clock.outageMillis())
-          .forEach(end -> proposer.submit(new Proposal.Command(end)));
-    }
+    endLapsedTickets();
     Outcome.Refused takenOver = refusalAfterTakeover(proposal);
     if (takenOver != null) {
       return CompletableFuture.completedFuture(takenOver);

@@ -225,14 +225,14 @@ public final class ControlState implements ReplicatedState {
   }
 
   @Override
-  public void timeDoubted(boolean inDoubt, long stepMillis, Context context) {
+  public void timeDoubted(boolean inDoubt, Context context) {
     Applied now = applied;
     if (features().contains(Features.RELEASE_5_1)) {
       Past past = now.control().past();
       Past next =
           inDoubt
               ? past.doubted(context.head(), context.unixMillis())
-              : past.sure(context.head(), context.unixMillis(), stepMillis);
+              : past.sure(context.head(), context.unixMillis());
       applied = now.with(now.control().with(next));
     }
   }
@@ -252,10 +252,10 @@ public final class ControlState implements ReplicatedState {
   }
 
   @Override
-  public List<byte[]> endsOfTickets(long sinceMillis) {
+  public List<OpenTicket> openTickets(long nowMillis) {
     return applied.tickets().all().stream()
-        .filter(ticket -> !ticket.ended() && ticket.openedMillis() <= sinceMillis)
-        .map(ticket -> new Command.EndTicket(ticket.name()).toBytes())
+        .filter(ticket -> !ticket.ended() && nowMillis < ticket.untilMillis())
+        .map(ticket -> new OpenTicket(ticket.name(), ticket.untilMillis(), new Command.EndTicket(ticket.name()).toBytes()))
         .toList();
   }
 

@@ -13,7 +13,7 @@ import java.util.Optional;
 public record DoubtedTimes(List<Span> spans) {
   public static final DoubtedTimes NONE = new DoubtedTimes(List.of());
 
-  /** A clock that steps by no more than this was right, as the past goes by seconds. */
+  /** No date in a stretch this short is far wrong, as the past goes by seconds. */
   private static final long SLIP_MILLIS = 2000;
 
   private static final int MOST_SPANS = 100;
@@ -52,14 +52,14 @@ public record DoubtedTimes(List<Span> spans) {
   }
 
   /**
-   * Ends the open one. It is forgotten if nothing was dated wrongly.
+   * Ends the open one. It is forgotten if nothing can have been dated wrongly.
    *
    * @param changedMillis when the live version last changed
    */
-  DoubtedTimes ended(long head, long unixMillis, long stepMillis, long changedMillis) {
+  DoubtedTimes ended(long head, long unixMillis, long changedMillis) {
     var next = new ArrayList<>(spans);
     Span open = next.removeLast();
-    if (stepMillis > SLIP_MILLIS && (head > open.after || changedMillis >= open.fromMillis)) {
+    if (unixMillis - open.fromMillis > SLIP_MILLIS && (head > open.after || changedMillis >= open.fromMillis)) {
       next.add(new Span(open.after, head, open.fromMillis, unixMillis));
     }
     return new DoubtedTimes(List.copyOf(next));

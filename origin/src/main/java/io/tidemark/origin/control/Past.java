@@ -115,15 +115,15 @@ public record Past(List<Era> eras, DoubtedTimes doubts) {
     return new Past(eras, doubts.begun(head, unixMillis));
   }
 
-  /** The doubt has ended, and the time has gone forward by so much to this one. */
-  public Past sure(long head, long unixMillis, long stepMillis) {
+  /** The doubt has ended. */
+  public Past sure(long head, long unixMillis) {
     long changedMillis = 0;
     for (int i = 0; i < eras.size(); i++) {
       if (i == 0 || eras.get(i).version != eras.get(i - 1).version) {
         changedMillis = eras.get(i).unixMillis;
       }
     }
-    return new Past(eras, doubts.ended(head, unixMillis, stepMillis, changedMillis));
+    return new Past(eras, doubts.ended(head, unixMillis, changedMillis));
   }
 
   /** Without what is too old or too large, or holds a row that is due to leave the disks. */

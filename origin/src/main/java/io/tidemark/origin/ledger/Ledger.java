@@ -129,10 +129,9 @@ public final class Ledger {
     long downMillis = unixMillis - wallMillis;
     wallMillis = Math.max(wallMillis, entry.wallMillis());
     if (entry.level().has(FeatureLevel.NUMBERED_FIELDS)) {
-      long before = unixMillis;
       unixMillis = Math.max(unixMillis, entry.wallMillis() + entry.downMillis());
       if (entry.inDoubt() != control.doubtsTime()) {
-        control.timeDoubted(entry.inDoubt(), unixMillis - before, context(id));
+        control.timeDoubted(entry.inDoubt(), context(id));
       }
       if (unixMillis - wallMillis != downMillis) {
         control.downtimeCounted(context(id));

@@ -71,12 +71,8 @@ public interface ReplicatedState {
     return false;
   }
 
-  /**
-   * Notes that a doubt of the time begins or ends, before that entry's writes.
-   *
-   * @param stepMillis how far Unix time has moved since the entry before
-   */
-  default void timeDoubted(boolean inDoubt, long stepMillis, Context context) {}
+  /** Notes that a doubt of the time begins or ends, before that entry's writes. */
+  default void timeDoubted(boolean inDoubt, Context context) {}
 
   /** See {@link io.tidemark.core.source.Cursors#lastErasure}. */
   default @Nullable Long lastErasure() {
@@ -88,8 +84,11 @@ public interface ReplicatedState {
     return true;
   }
 
-  /** A command to end each ticket that has been open since this time. Safe on any thread. */
-  default List<byte[]> endsOfTickets(long sinceMillis) {
+  /** A ticket, and the command that ends it. */
+  record OpenTicket(String name, long untilMillis, byte[] end) {}
+
+  /** Safe on any thread. */
+  default List<OpenTicket> openTickets(long nowMillis) {
     return List.of();
   }
 

@@ -32,6 +32,7 @@ public final class LeaderClock {
   private long atNanos;
 
   private long downMillis;
+  private long inheritedDownMillis;
 
   /** The ledger's time, and what it comes to when the monotonic clock is added. */
   private long seenMillis;
@@ -43,7 +44,7 @@ public final class LeaderClock {
 
   private volatile boolean mayStep;
   private volatile boolean lacksDowntime;
-  private volatile long outageMillis;
+  private volatile long countedMillis;
 
   public LeaderClock(Clock clock, IntSupplier voters, Supplier<long[]> peerClocks) {
     this.clock = clock;
@@ -63,9 +64,6 @@ public final class LeaderClock {
     }
     inheritDowntime(ledgerMillis, ledgerUnixMillis);
     millis(ledgerMillis, peers);
-    if (mayStep && outageMillis == 0) {
-      outageMillis = ledgerMillis;
-    }
     return true;
   }
 
@@ -77,6 +75,7 @@ public final class LeaderClock {
   /** A lone origin goes on from this Unix time, as tags must expire while it is down. */
   public void reach(long unixMillis, long ledgerMillis) {
     downMillis = Math.max(downMillis, unixMillis - millis(ledgerMillis));
+    countedMillis = downMillis - inheritedDownMillis;
     lacksDowntime = false;
   }
 
@@ -134,6 +133,7 @@ public final class LeaderClock {
   private void inheritDowntime(long ledgerMillis, long ledgerUnixMillis) {
     if (ledgerMillis > NANOSECONDS.toMillis(timeNanos)) {
       downMillis = Math.max(0, ledgerUnixMillis - ledgerMillis);
+      inheritedDownMillis = downMillis;
     }
   }
 
@@ -179,9 +179,9 @@ public final class LeaderClock {
     return mayStep;
   }
 
-  /** The ledger's time when this process first led in such doubt. Safe on any thread. */
-  public long outageMillis() {
-    return outageMillis;
+  /** The most that the ledger's time may lack of the last outage. Safe on any thread. */
+  public long missedMillis() {
+    return isInDoubt() ? Long.MAX_VALUE : countedMillis;
   }
 
   /** Why the time is in doubt, and what ends that. Safe on any thread. */

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** All origins were down, and the clocks of those that are back disagree on how long. */
 class DoubtfulTimeStoriesTest {
   private final Simulation sim = new Simulation(5);
-  private final Fleet fleet = new Fleet(sim, 1, 5, 0, 1);
+  private Fleet fleet = new Fleet(sim, 1, 5, 0, 1);
 
   private void outageAfter(Change change) {
     fleet.writing(false);
@@ -108,6 +108,29 @@ class DoubtfulTimeStoriesTest {
 
     endTheDoubt();
     assertThat(leader().head()).isEqualTo(head + 2);
+  }
+
+  @Test
+  void aLoneOriginsOutageCountsAgainstItsTickets() {
+    fleet = new Fleet(sim, 1, 1, 0, 1);
+    fleet.writing(false);
+    fleet.start();
+    sim.runUntil(fleet::isSettled, ofMinutes(1));
+    fleet.command(new Command.OpenTicket("short", leader().wallMillis(), 15_000));
+    fleet.command(new Command.OpenTicket("long", leader().wallMillis(), 45_000));
+    sim.runFor(ofSeconds(1));
+    OriginHost lone = fleet.origins().getFirst();
+    lone.host.kill();
+    sim.runFor(ofSeconds(20));
+    lone.start();
+    sim.runFor(ofSeconds(3));
+
+    fleet.command(new Command.OpenTicket("new", leader().wallMillis(), 15_000));
+    sim.runFor(ofSeconds(1));
+
+    assertThat(isOpen("short")).isFalse();
+    assertThat(isOpen("long")).isTrue();
+    assertThat(isOpen("new")).isTrue();
   }
 
   @Test

@@ -128,8 +128,7 @@ class PastReadersTest extends ExpiringStory {
   void aDoubtThatDatedNothingWronglyRefusesNothing() {
     long from = 1000 * (now + 10);
 
-    assertThat(origin.past.doubted(5, from).sure(5, from + 60_000).doubts().spans())
-        .isEmpty();
+    assertThat(origin.past.doubted(5, from).sure(5, from + 60_000).doubts().spans()).isEmpty();
     assertThat(origin.past.doubted(5, from).sure(9, from + 1500).doubts().spans()).isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.origin.consensus;
 
-import io.tidemark.origin.writes.Router;
 import io.tidemark.consensus.RaftDriver;
 import io.tidemark.consensus.raft.RaftStatus;
 import io.tidemark.core.HeapShare;
@@ -125,16 +124,13 @@ public final class RaftGroup {
 
   /** A time that is in doubt may take a lapsed ticket for an open one. */
   private CompletableFuture<Outcome> lead(Proposal proposal) {
-    boolean ticketed = proposal instanceof Proposal.Command && DirectoryCommand.of(proposal) instanceof DirectoryCommand.Ticketed;
+    boolean ticketed =
+        proposal instanceof Proposal.Command
+            && DirectoryCommand.of(proposal) instanceof DirectoryCommand.Ticketed;
     if (ticketed && defaultTable().endLapsedTickets()) {
       return CompletableFuture.completedFuture(Router.BUSY);
     }
-    return replication
-        .directoryProposer()
-        .submit(
-            proposal,
-            () ->
-                clock.mayStep() && ticketed);
+    return replication.directoryProposer().submit(proposal, () -> clock.mayStep() && ticketed);
   }
 
   private PeerLinks newLinks() {

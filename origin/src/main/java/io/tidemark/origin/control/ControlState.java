@@ -255,7 +255,11 @@ public final class ControlState implements ReplicatedState {
   public List<OpenTicket> openTickets(long nowMillis) {
     return applied.tickets().all().stream()
         .filter(ticket -> !ticket.ended() && nowMillis < ticket.untilMillis())
-        .map(ticket -> new OpenTicket(ticket.name(), ticket.untilMillis(), new Command.EndTicket(ticket.name()).toBytes()))
+        .map(ticket ->
+            new OpenTicket(
+                ticket.name(),
+                ticket.untilMillis(),
+                new Command.EndTicket(ticket.name()).toBytes()))
         .toList();
   }
 

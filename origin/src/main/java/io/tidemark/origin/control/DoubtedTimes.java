@@ -59,7 +59,8 @@ public record DoubtedTimes(List<Span> spans) {
   DoubtedTimes ended(long head, long unixMillis, long changedMillis) {
     var next = new ArrayList<>(spans);
     Span open = next.removeLast();
-    if (unixMillis - open.fromMillis > SLIP_MILLIS && (head > open.after || changedMillis >= open.fromMillis)) {
+    if (unixMillis - open.fromMillis > SLIP_MILLIS
+        && (head > open.after || changedMillis >= open.fromMillis)) {
       next.add(new Span(open.after, head, open.fromMillis, unixMillis));
     }
     return new DoubtedTimes(List.copyOf(next));

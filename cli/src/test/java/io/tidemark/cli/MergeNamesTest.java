@@ -69,6 +69,21 @@ class MergeNamesTest extends TableStory {
             "{'key':'cy','tags':{'city':'Rome'}}");
   }
 
+  @Test
+  void soDoesAPrefixThatItReplacesForARevertToo() throws IOException {
+    Path night = cut();
+    run("write", lines("{'op': 'remove_tags', 'key': 'ann', 'names': ['city']}"), "--name", "etl");
+    Path lines = lines("{'key': 'ann', 'tags': {'ci': '1'}}");
+    run("publish", lines, "--stamp", cut(), "--merge", "--replace", "ci", "--wait");
+    String merged = "{'key':'ann','tags':{'ci':'1','consent':'yes'}}";
+
+    assertThat(origin.run("revert", "--writer", "etl", "--since", "1h", "--wait").out())
+        .contains("NOT MENDED: 1 rows");
+    assertThat(rows()).contains(merged);
+    publish("{'key': 'ann', 'tags': {'consent': 'yes', 'civic': 'stale'}}", night, "--one-wave");
+    assertThat(rows()).containsExactly(merged);
+  }
+
   @ParameterizedTest(name = "the row is deleted by {0}")
   @ValueSource(strings = {"--merge", "--changed-only"})
   void aRevertDoesNotUndoIt(String flag) throws IOException {

@@ -52,6 +52,19 @@ class SecondRevertTest extends TableStory {
   }
 
   @Test
+  void aJobThatWasRestartedBetweenTheTwoIsNotRefused() throws IOException {
+    write("etl", JUNK.formatted("k"));
+    run("revert", "--writer", "etl", "--since", "1h", "--wait");
+    Path job = cut();
+    write("etl", JUNK.formatted("other"));
+    run("revert", "--writer", "etl", "--since", "1h", "--wait");
+
+    run("publish", lines(ROW.formatted("built")), "--stamp", job, "--wait");
+
+    assertThat(origin.rows()).singleElement().asString().contains("built");
+  }
+
+  @Test
   void anErasedKeyThatIsRightAgainIsNotNamed() throws IOException {
     write("privacy", "{'op': 'erase', 'key': 'k'}");
     write("etl", JUNK.formatted("k"));

@@ -9,6 +9,8 @@ import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.log.VoidChanges;
+import io.tidemark.publish.work.Job;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -28,7 +30,7 @@ public final class DirectWrites {
   private final BuildSite site;
   private volatile @Nullable String warning;
 
-  /** The build, and the start of the log if that matters, for which {@link #warning} stands. */
+  /** What {@link #warning} stands for: the build, its reverts, and the start of the log if needed. */
   private List<Long> judged = List.of();
 
   public DirectWrites(BuildSite site) {
@@ -53,12 +55,24 @@ public final class DirectWrites {
         .orElse(0L);
   }
 
+  /** The position up to which the newest version needs none of those after this one. */
+  static long pastReverted(long after, VersionHistory history, BuildSite site, Job job) {
+    return after < site.catalog().logAfter()
+        ? after
+        : new VoidChanges(reverts(history), after, null, site, job)
+            .pastDirectWrites(after, site.log(), job);
+  }
+
+  private static List<Published> reverts(VersionHistory history) {
+    return VoidChanges.revertsIn(history.latest().map(Published::number).orElse(0L), history);
+  }
+
   /** For the publisher of a build; null unless it lacks some, and its job takes no cut. */
-  static @Nullable String notice(PublishRequest request, long logAfter, BuildSite site) {
+  static @Nullable String notice(PublishRequest request, long after, BuildSite site) {
     if (request.offsets() == null || request.changedOnly() || request.cut() != null) {
       return null;
     }
-    Oldest oldest = oldest(site, Math.max(request.at(), logAfter));
+    Oldest oldest = oldest(site, Math.max(request.at(), after));
     return oldest == null ? null : explain("this build", oldest, site);
   }
 
@@ -78,9 +92,9 @@ public final class DirectWrites {
       return;
     }
     long logAfter = site.catalog().logAfter();
-    List<Long> now = List.of(build.number(), logAfter > basis.first() ? logAfter : 0);
+    List<Long> now = List.of(build.number(), (long) reverts(history).size(), logAfter > basis.first() ? logAfter : 0);
     if (!now.equals(judged)) {
-      Oldest oldest = staysBehind(build, basis, history) ? oldest(site, basis.first()) : null;
+      Oldest oldest = staysBehind(build, basis, history) ? oldest(site, pastReverted(basis.first(), history, site, new Job())) : null;
       // One that came later may yet be read by a job of another kind.
       warning =
           oldest == null || oldest.savedAtMillis > build.publishedMillis()

@@ -331,8 +331,13 @@ public final class Publication implements AutoCloseable {
       if (request.dryRun() || application.hasOtherSenders()) {
         application.trial(draft.measures().position(), basis.files(), job);
       }
-      String notice = DirectWrites.notice(request, lease.after(), site);
-      Long version = request.dryRun() ? null : application.commit(draft, lineage.recorded(basis));
+      boolean warehouse = request.offsets() != null && basis.isWhole();
+      long needless =
+          warehouse ? DirectWrites.pastReverted(seam.first(), history, site, job) : seam.first();
+      String notice = DirectWrites.notice(request, Math.max(lease.after(), needless), site);
+      Basis recorded =
+          lineage.recorded(warehouse ? basis.reflecting(Math.min(needless, seam.fed())) : basis);
+      Long version = request.dryRun() ? null : application.commit(draft, recorded);
       return draft.measures().result(version, base, verdict, rows.uploadedBytes(), notice);
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.publish.PublishResult;
+import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Change;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Consent;
@@ -148,6 +149,36 @@ class DirectWritesTest {
     assertThat(night(Guess.FORMER).notice()).isNull();
     watch.review();
     assertThat(watch.warning()).isNull();
+  }
+
+  @ParameterizedTest(name = "a valid one lies between them: {0}")
+  @ValueSource(booleans = {false, true})
+  void thoseThatWereRevertedAreNeededByNoNight(boolean valid) throws IOException {
+    var watch = new DirectWrites(origin.site);
+    var junk = Write.of(List.of(Change.setTags("u1", Map.of("vip", "junk")))).by("etl");
+    long before = origin.log.head();
+    origin.write(List.of(junk));
+    if (valid) {
+      byHand(Change.setTags("u2", Map.of("vip", "1")));
+    }
+    origin.write(List.of(junk));
+    long last = origin.log.head();
+    var changes = new Reverted("etl", Set.of(), before, last, false);
+    origin.publish(
+        Model.empty(), TestOrigin.changedOnly(last, Guess.ALL).reverting(changes));
+    rewriteAll();
+
+    assertThat(night().notice() != null).isEqualTo(valid);
+    watch.review();
+    assertThat(watch.warning() != null).isEqualTo(valid);
+    origin.log.after = last;
+    if (valid) {
+      assertThatThrownBy(this::night).hasMessageContaining("--force=former");
+    } else {
+      night();
+      night();
+      assertLive();
+    }
   }
 
   @Test

@@ -278,7 +278,7 @@ class RevertStoriesTest extends ExpiringStory {
           rows(output(run.job, run.input), KEYS, ballast),
           TestOrigin.request(run.job.stamp(), run.cut, FORCED, false, 0L, false));
     } catch (NotAllowedException refusal) {
-      // A repeated revert voids nothing new, but may have mended more rows.
+      // One that is repeated over builds voids nothing new, but may have mended more rows.
       boolean mended = told.contains("again since " + run.cut);
       assertThat(readVoid || rolledBack || mended).as(refusal.getMessage() + told).isTrue();
       return;
@@ -331,10 +331,11 @@ class RevertStoriesTest extends ExpiringStory {
   private void revert() throws IOException {
     String writer = pick(List.of("X", "X", "Y", "f1"));
     long since = dice.nextBoolean() ? start + 1 : dice.nextLong(start, now) + 1;
+    boolean overBuilds = dice.nextInt(4) == 0;
     var out = new ByteArrayOutputStream();
     Times times = Times.of(origin.site, () -> 1000 * now, new Job());
     RevertReport report =
-        new Revert(writer, Set.of(), since, now, dice.nextInt(4) == 0)
+        new Revert(writer, Set.of(), since, now, overBuilds)
             .writeTo(out, origin.log.head(), times, origin.site, new Job());
     if (!report.needsVersion()) {
       return;
@@ -360,7 +361,7 @@ class RevertStoriesTest extends ExpiringStory {
     var named = new HashSet<>(base.named);
     writers.forEach((position, by) -> {
       if (by.equals(writer) && origin.log.timeAt(position) >= since) {
-        if (!gone.add(position) && nightly != null) {
+        if (!gone.add(position) && overBuilds && nightly != null) {
           told.add("again since " + nightly.cut);
         }
       }

@@ -32,6 +32,9 @@ public final class UploadBlock {
     NAMED
   }
 
+  /** In a {@link Kind#NAMED} record, the value of a name that stands for all that begin so. */
+  public static final byte PREFIX = '*';
+
   private static final byte[] LINE_START = "{\"key\":\"".getBytes(UTF_8);
 
   private final PartitionedBlock block = new PartitionedBlock();

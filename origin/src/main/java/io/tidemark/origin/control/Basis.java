@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param at its stamp, together with {@code offsets}
  * @param offsets incomplete once it is {@link #folded}
- * @param first the build reflected every change up to this position; {@link #CHANGED_ONLY} for a
+ * @param first the build reflected every change up to this position that was not void; {@link #CHANGED_ONLY} for a
  *     build of changed rows
  * @param files the digest of the rows as they were given
  * @param parts how many files its job wrote; 0 if that is not known
@@ -69,6 +69,12 @@ public record Basis(
   public Basis keeping(long oldest, long newest) {
     return new Basis(
         at, offsets, first, files, parts, counted, newest, oldest, edits, uploads, cut);
+  }
+
+  /** The same with another {@link #first}. */
+  public Basis reflecting(long through) {
+    return new Basis(
+        at, offsets, through, files, parts, counted, kept, keptFrom, edits, uploads, cut);
   }
 
   Basis withEdits(@Nullable Transfer other) {

@@ -44,6 +44,12 @@ public final class Suspects {
    * keys} takes theirs.
    */
   public Suspects(Reverted wanted, long from, @Nullable KeyFilter keys, RowSite site, Job job) {
+    this(wanted, from, _ -> false, keys, site, job);
+  }
+
+  /** The same without the changes at some positions. */
+  public Suspects(
+      Reverted wanted, long from, LongPredicate known, @Nullable KeyFilter keys, RowSite site, Job job) {
     this.keys = keys;
     long start = Math.max(from, wanted.after());
     site.workers()
@@ -52,12 +58,12 @@ public final class Suspects {
             site.log(),
             start,
             wanted.through(),
-            batches -> find(batches, wanted::covers, start, wanted.through()),
+            batches -> find(batches, wanted::covers, known, start, wanted.through()),
             this::add);
   }
 
   private static Found find(
-      List<Batch> batches, Predicate<WriteHead> wanted, long from, long through) {
+      List<Batch> batches, Predicate<WriteHead> wanted, LongPredicate known, long from, long through) {
     LongStream.Builder changes = LongStream.builder();
     var firstOffsets = new HashMap<String, Long>();
     for (Batch whole : batches) {
@@ -68,7 +74,8 @@ public final class Suspects {
             && position <= through
             && !batch.op(i).isListed()
             && batch.op(i) != Change.Op.SWEEP
-            && wanted.test(batch.write(i))) {
+            && wanted.test(batch.write(i))
+            && !known.test(position)) {
           changes.add(position).add(batch.keyHash(i));
           String source = batch.write(i).source();
           if (!source.isEmpty()) {
@@ -96,13 +103,6 @@ public final class Suspects {
 
   private static int inPage(long position) {
     return (int) position & ((1 << PAGE_BITS) - 1);
-  }
-
-  public boolean allMatch(LongPredicate test) {
-    return positions.entrySet().stream()
-        .allMatch(page ->
-            page.getValue().stream()
-                .allMatch(bit -> test.test((page.getKey() << PAGE_BITS) + bit)));
   }
 
   public boolean has(long position) {

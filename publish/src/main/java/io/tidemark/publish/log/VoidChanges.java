@@ -1,6 +1,7 @@
 package io.tidemark.publish.log;
 
 import io.tidemark.api.publish.Reverted;
+import io.tidemark.core.Batch;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.RowSite;
@@ -40,6 +41,27 @@ public final class VoidChanges {
 
   public static Reverted of(Published revert) {
     return Objects.requireNonNull(revert.terms().reverted());
+  }
+
+  /** The position up to which every direct write after this one is void; itself if none is. */
+  public long pastDirectWrites(long after, Log log, Job job) {
+    long[] end = {all.stream().mapToLong(changes -> changes.through).reduce(after, Math::max)};
+    long reached = after;
+    for (var batches = log.range(after, end[0]); reached < end[0]; job.check()) {
+      Batch batch = batches.next();
+      reached = batch.through();
+      Placed.forEach(
+          batch,
+          write -> {
+            for (int i = 0; write.axis().isEmpty() && i < write.count(); i++) {
+              long position = write.position(i);
+              if (position > after && !write.needsNoPlace(i) && !has(position)) {
+                end[0] = Math.min(end[0], position - 1);
+              }
+            }
+          });
+    }
+    return end[0];
   }
 
   public boolean isEmpty() {

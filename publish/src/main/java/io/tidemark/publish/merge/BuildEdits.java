@@ -1,10 +1,12 @@
 package io.tidemark.publish.merge;
 
+import io.tidemark.api.publish.UploadBlock;
 import io.tidemark.core.Features;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
 import io.tidemark.core.codec.Encoder;
+import io.tidemark.core.row.Deadlines;
 import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.publish.build.ChunkOutput;
 import io.tidemark.publish.build.ErasedRows;
@@ -17,7 +19,9 @@ import io.tidemark.publish.rows.RowSource;
 import io.tidemark.publish.rows.Rows;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +30,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +96,23 @@ public final class BuildEdits {
   }
 
   static boolean isSet(Value recorded) {
-    return recorded.bytes().equals(ByteBuffer.wrap(SET));
+    return !isUnmarked(recorded) && recorded.bytes().get(0) == SET[0];
+  }
+
+  /** The names in an entry that stand for all which begin so, as a merge replaced those. */
+  static List<ByteBuffer> prefixes(EncodedRow entry) {
+    var prefixes = new ArrayList<ByteBuffer>();
+    for (TagCursor tag = entry.tags(); tag.next(); ) {
+      if (tag.valueLength() > SET.length) {
+        prefixes.add(ByteBuffer.wrap(tag.name()));
+      }
+    }
+    return prefixes;
+  }
+
+  static boolean isUnder(Collection<ByteBuffer> prefixes, ByteBuffer name) {
+    return prefixes.stream()
+        .anyMatch(prefix -> name.slice(0, Math.min(name.limit(), prefix.limit())).equals(prefix));
   }
 
   /** Whether release 0.4.1 recorded it, so that it may be set or removed. */
@@ -143,18 +164,18 @@ public final class BuildEdits {
                   return expired.test(deadline);
                 };
             RowSource.Named line = lines.get(key);
-            Tags.Builder changed = marks(line, built.get(key));
+            UnaryOperator<Tags.Builder> stated = changed -> mark(changed, line, built.get(key));
             if (line != null && line.deletes()) {
               RowChunk.addTombstone(entries, key.key());
             } else if (line != null && !built.contains(key)) {
-              addRow(entries, key, changed.build());
+              addRow(entries, key, stated.apply(new Tags.Builder()).build());
             } else if (read != null && blurred.contains(key)) {
               EncodedRow old = read.rows().at(key, read.time());
-              add(entries, key, changed, old, built.get(key), read.time(), dropped);
+              add(entries, key, stated, old, built.get(key), read.time(), dropped);
             } else {
               // A deletion counts even if the log has since made the row anew.
               EncodedRow later = built.contains(key) ? next.get(key) : null;
-              add(entries, key, changed, base.at(key, time), later, time, dropped);
+              add(entries, key, stated, base.at(key, time), later, time, dropped);
             }
             if (entries.length() > start ? withRows : marksAbsent && !built.contains(key)) {
               addWholeRow(entries, key, next.get(key));
@@ -177,17 +198,17 @@ public final class BuildEdits {
   }
 
   /** Whatever a merge's line names is an edit, even if the cut agrees. */
-  private static Tags.Builder marks(RowSource.@Nullable Named line, @Nullable EncodedRow built) {
-    var marks = new Tags.Builder();
+  private static Tags.Builder mark(
+      Tags.Builder marks, RowSource.@Nullable Named line, @Nullable EncodedRow built) {
     if (line != null) {
       Map<ByteBuffer, Value> given = LaterBuilds.tags(built);
       for (TagCursor tag = line.tags().tags(); tag.next(); ) {
         Value value = given.get(ByteBuffer.wrap(tag.name()));
-        if (value == null) {
-          marks.put(tag.name(), REMOVED);
-        } else {
-          marks.put(tag.name(), SET, value.deadline());
-        }
+        byte[] mark = value == null ? REMOVED : SET;
+        marks.put(
+            tag.name(),
+            tag.valueLength() == 0 ? mark : new byte[] {mark[0], UploadBlock.PREFIX},
+            value == null ? Deadlines.NEVER : value.deadline());
       }
     }
     return marks;
@@ -222,13 +243,14 @@ public final class BuildEdits {
   private void add(
       Encoder entries,
       EncodedRow key,
-      Tags.Builder changed,
+      UnaryOperator<Tags.Builder> stated,
       @Nullable EncodedRow old,
       @Nullable EncodedRow later,
       long time,
       LongPredicate expired) {
     TagCursor before = old == null ? Tags.EMPTY.cursor() : old.tags();
     TagCursor after = later == null ? Tags.EMPTY.cursor() : later.tags();
+    var changed = new Tags.Builder();
     for (boolean moreOld = before.next(), moreNew = after.next(); moreOld || moreNew; ) {
       int order = moreOld && moreNew ? before.compareName(after) : moreOld ? -1 : 1;
       if (order < 0 && !expired.test(before.deadline())) {
@@ -239,7 +261,7 @@ public final class BuildEdits {
       moreOld = order <= 0 ? before.next() : moreOld;
       moreNew = order >= 0 ? after.next() : moreNew;
     }
-    Tags names = changed.build();
+    Tags names = stated.apply(changed).build();
     boolean any = !names.equals(Tags.EMPTY);
     if (later == null || later.at(time) == null) {
       if (old != null && (any || old.tagsLength() == 0)) {

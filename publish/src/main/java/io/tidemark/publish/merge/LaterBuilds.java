@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class LaterBuilds implements AutoCloseable {
   /** What they did to one row. */
   private static final class Edit {
     private final Set<ByteBuffer> names = new HashSet<>();
+    private final Set<ByteBuffer> prefixes = new HashSet<>();
     private boolean whole;
     private long intactIn;
 
@@ -58,6 +60,10 @@ public final class LaterBuilds implements AutoCloseable {
     private boolean passed = true;
 
     private final List<BareRows.Entry> entries = new ArrayList<>();
+
+    boolean has(ByteBuffer name) {
+      return names.contains(name) || (!prefixes.isEmpty() && BuildEdits.isUnder(prefixes, name));
+    }
   }
 
   /** What they did to one partition. */
@@ -78,7 +84,7 @@ public final class LaterBuilds implements AutoCloseable {
 
     boolean supplies(EncodedRow key, ByteBuffer name) {
       Edit edit = edits.get(key);
-      return edit != null && (edit.names.contains(name) || supplies(key));
+      return edit != null && (edit.has(name) || supplies(key));
     }
   }
 
@@ -160,7 +166,7 @@ public final class LaterBuilds implements AutoCloseable {
         return;
       }
       if (!part.supplies(key)) {
-        Tags tags = merged(next.at(key, time), base.at(key, time), edit.names);
+        Tags tags = merged(next.at(key, time), base.at(key, time), edit::has);
         if (tags.equals(Tags.EMPTY) && !part.built.contains(key)) {
           // The job has passed these edits. A replay would miss a later deletion that it has too.
           EncodedRow later = base.at(key, time);
@@ -237,6 +243,7 @@ public final class LaterBuilds implements AutoCloseable {
             edit.entries.add(new BareRows.Entry(build, record.cutTime, recorded, names));
             if (!build.passed()) {
               edit.passed = false;
+              edit.prefixes.addAll(BuildEdits.prefixes(row));
               edit.left = null;
               edit.intactIn = Math.max(edit.intactIn, build.intactIn());
             }
@@ -299,12 +306,12 @@ public final class LaterBuilds implements AutoCloseable {
 
   /** The job's tags, with these as the later row has them. */
   private static Tags merged(
-      @Nullable EncodedRow own, @Nullable EncodedRow later, Set<ByteBuffer> names) {
+      @Nullable EncodedRow own, @Nullable EncodedRow later, Predicate<ByteBuffer> names) {
     Map<ByteBuffer, Value> tags = tags(own);
-    tags.keySet().removeAll(names);
+    tags.keySet().removeIf(names);
     tags(later)
         .forEach((name, value) -> {
-          if (names.contains(name)) {
+          if (names.test(name)) {
             tags.put(name, value);
           }
         });

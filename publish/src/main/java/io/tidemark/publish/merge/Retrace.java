@@ -42,13 +42,15 @@ public final class Retrace implements Closeable {
    *
    * @param doubted the names of the tags in doubt; none if only the row is, and null if nothing is
    * @param misfit whether a tag is not mended, as an increment would not fit it
+   * @param repeated whether earlier reverts have taken back all of its changes already
    */
   public record Outcome(
       EncodedRow key,
       @Nullable EncodedRow actual,
       @Nullable EncodedRow mended,
       @Nullable List<byte[]> doubted,
-      boolean misfit) {}
+      boolean misfit,
+      boolean repeated) {}
 
   /** What a step is read from: its delta or else its chain, and any edits. */
   private record Stored(
@@ -147,6 +149,7 @@ public final class Retrace implements Closeable {
     private final Map<EncodedRow, Shadow> shadows = new HashMap<>();
     private final List<Change> waiting = new ArrayList<>();
     private final List<Logged> waitingValid = new ArrayList<>();
+    private final Keys fresh = new Keys();
     private final Rows replayed;
     private Rows actual;
     private int next;
@@ -172,13 +175,17 @@ public final class Retrace implements Closeable {
     void take(List<Logged> piece) {
       for (Logged logged : piece) {
         stepBefore(logged.position());
-        Shadow shadow = shadow(EncodedRow.ofKey(logged.change().key()));
+        EncodedRow key = EncodedRow.ofKey(logged.change().key());
+        Shadow shadow = shadow(key);
         Shadow.Voided voided = voided(logged);
         if (voided == null) {
           shadow.takeValid(logged);
           waitingValid.add(logged);
         } else {
           shadow.takeVoid(logged.change(), voided);
+          if (voided.voidFrom() == own.version) {
+            fresh.add(key);
+          }
         }
         waiting.add(logged.change());
       }
@@ -265,7 +272,7 @@ public final class Retrace implements Closeable {
                     row,
                     _ ->
                         new Shadow.Edited(
-                            LaterBuilds.tags(row).keySet(), entry.kind() != RowChunk.Kind.ROW));
+                            LaterBuilds.tags(row).keySet(), BuildEdits.prefixes(row), entry.kind() != RowChunk.Kind.ROW));
               }
             });
       }
@@ -276,7 +283,7 @@ public final class Retrace implements Closeable {
       Shadow shadow = shadow(key);
       EncodedRow row = actual.at(key, log.time());
       EncodedRow mended = shadow.mended(row, replayed.at(key, log.time()));
-      return new Outcome(key, row, mended, shadow.doubted(), shadow.hasMisfit());
+      return new Outcome(key, row, mended, shadow.doubted(), shadow.hasMisfit(), !fresh.contains(key));
     }
   }
 

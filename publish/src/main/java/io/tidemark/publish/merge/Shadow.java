@@ -37,7 +37,11 @@ final class Shadow {
   record Voided(long voidFrom, BitSet hides, BitSet overridden, boolean own) {}
 
   /** The edits of one row by a build of changed rows. {@code whole} if it deleted the row. */
-  record Edited(Set<ByteBuffer> names, boolean whole) {}
+  record Edited(Set<ByteBuffer> names, List<ByteBuffer> prefixes, boolean whole) {
+    private boolean has(ByteBuffer name) {
+      return whole || names.contains(name) || BuildEdits.isUnder(prefixes, name);
+    }
+  }
 
   /**
    * A step, with the rows before and after it.
@@ -190,7 +194,7 @@ final class Shadow {
       ByteBuffer name = each.getKey();
       Tag tag = each.getValue();
       boolean changed = deleted || !Objects.equals(olds.get(name), nexts.get(name));
-      if (tag.hear(version, changed, deletes || edited.contains(name)) && takesValue(tag)) {
+      if (tag.hear(version, changed, edit != null && edit.has(name)) && takesValue(tag)) {
         tags.compute(name, (_, _) -> nexts.get(name));
         tag.misfit = false;
         any = true;

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,7 +54,8 @@ public record Revert(
       ByteArrayOutputStream lines,
       long rows,
       List<RevertReport.Place> contested,
-      List<String> barred) {}
+      List<String> barred,
+      long mendedAgain) {}
 
   /** Writes the rows at a position of the live version as JSON Lines. */
   public RevertReport writeTo(OutputStream out, long at, Times times, BuildSite whole, Job job)
@@ -94,7 +96,7 @@ public record Revert(
         times.sifted(
             whole, keys, steps.stream().filter(step -> step.delta() == null).map(Step::chain), job);
     ErasedRows erased = ErasedRows.at(at, whole, job);
-    var counts = new long[4];
+    var counts = new long[5];
     var contested = new ArrayList<RevertReport.Place>();
     var barred = new ArrayList<String>();
     try (var retrace = new Retrace(site, steps, at, own, earlier, job)) {
@@ -108,6 +110,7 @@ public record Revert(
               part -> {
                 Export.send(part.lines, out);
                 counts[0] += part.rows;
+                counts[4] += part.mendedAgain;
                 counts[1] += part.contested.size();
                 counts[2] += part.barred.size();
                 counts[3] +=
@@ -119,12 +122,12 @@ public record Revert(
     Basis nightly =
         history.wholeBuildBehind(history.get(live.version()).orElseThrow()).terms().basis();
     boolean readsSources = nightly != null && nightly.offsets() != null;
-    Set<String> fed =
-        sources.stream().filter(bad.firstOffsets::containsKey).collect(Collectors.toSet());
-    boolean records = whole.catalog().features().contains(Features.RELEASE_5_1);
+    LongPredicate known = change -> earlier.stream().anyMatch(undo -> undo.changes().test(change));
+    Suspects fresh = earlier.isEmpty() ? bad : new Suspects(period, after, known, null, whole, job);
+    // A job is refused for what the version records, so that leaves out what was mended before.
+    boolean redoes = counts[4] > 0 || (overBuilds && counts[1] > 0);
     return new RevertReport(
-        new Reverted(
-            writer, fed, bad.after, bad.through, overBuilds, records ? bad.firstOffsets : null),
+        recorded(redoes || fresh.count == 0 ? bad : fresh, whole),
         bad.count,
         counts[0],
         counts[1],
@@ -133,10 +136,17 @@ public record Revert(
         counts[2],
         barred,
         readsSources ? bad.firstOffsets.keySet().stream().limit(SAMPLES).toList() : List.of(),
-        counts[0] > 0
-            || (overBuilds && counts[1] > 0)
-            || !bad.allMatch(
-                change -> earlier.stream().anyMatch(undo -> undo.changes().test(change))));
+        redoes || fresh.count > 0);
+  }
+
+  private Reverted recorded(Suspects changes, BuildSite site) {
+    return new Reverted(
+        writer,
+        sources.stream().filter(changes.firstOffsets::containsKey).collect(Collectors.toSet()),
+        changes.after,
+        changes.through,
+        overBuilds,
+        site.catalog().features().contains(Features.RELEASE_5_1) ? changes.firstOffsets : null);
   }
 
   private static long liveSince(List<Past.Era> eras) {
@@ -149,6 +159,7 @@ public record Revert(
     var deleted = new ArrayList<EncodedRow>();
     var contested = new ArrayList<RevertReport.Place>();
     var barred = new ArrayList<String>();
+    long mendedAgain = 0;
     for (Retrace.Outcome outcome : outcomes) {
       String key = BytesJson.quote(outcome.key().key());
       EncodedRow mended = outcome.mended();
@@ -169,6 +180,7 @@ public record Revert(
             .forEach(name -> contested.add(new RevertReport.Place(key, name)));
       }
       if (differs) {
+        mendedAgain += outcome.repeated() ? 1 : 0;
         (mended == null ? deleted : rows).add(mended == null ? outcome.key() : mended);
       }
     }
@@ -179,7 +191,7 @@ public record Revert(
         json.writeBooleanProperty("deleted", true).writeEndObject().writeRaw('\n');
       }
     }
-    return new Part(lines, rows.size() + deleted.size(), contested, barred);
+    return new Part(lines, rows.size() + deleted.size(), contested, barred, mendedAgain);
   }
 
   private static @Nullable Map<?, ?> tags(@Nullable EncodedRow row, long time) {

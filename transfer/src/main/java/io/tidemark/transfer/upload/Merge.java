@@ -9,6 +9,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.client.http.Reply;
 import io.tidemark.core.Failures;
 import io.tidemark.core.HeapShare;
+import io.tidemark.core.Limits;
 import io.tidemark.core.Shards;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.Tags;
@@ -116,7 +117,10 @@ public final class Merge implements Closeable {
       for (var tag = new TagCursor().reset(row, in.offset(), length - in.offset()); tag.next(); ) {
         names.put(tag.name(), new byte[0]);
       }
-      if (in.hasMore()) {
+      replaced.stream()
+          .filter(prefix -> prefix.length <= Limits.TAG_NAME_BYTES)
+          .forEach(prefix -> names.put(prefix, new byte[] {UploadBlock.PREFIX}));
+      if (in.hasMore() || !replaced.isEmpty()) {
         name(Kind.ROW, key, names.build());
       }
     }

@@ -30,7 +30,9 @@ public final class DirectWrites {
   private final BuildSite site;
   private volatile @Nullable String warning;
 
-  /** What {@link #warning} stands for: the build, its reverts, and the start of the log if needed. */
+  /**
+   * What {@link #warning} stands for: the build, its reverts, and the start of the log if needed.
+   */
   private List<Long> judged = List.of();
 
   public DirectWrites(BuildSite site) {
@@ -92,9 +94,16 @@ public final class DirectWrites {
       return;
     }
     long logAfter = site.catalog().logAfter();
-    List<Long> now = List.of(build.number(), (long) reverts(history).size(), logAfter > basis.first() ? logAfter : 0);
+    List<Long> now =
+        List.of(
+            build.number(),
+            (long) reverts(history).size(),
+            logAfter > basis.first() ? logAfter : 0);
     if (!now.equals(judged)) {
-      Oldest oldest = staysBehind(build, basis, history) ? oldest(site, pastReverted(basis.first(), history, site, new Job())) : null;
+      Oldest oldest =
+          staysBehind(build, basis, history)
+              ? oldest(site, pastReverted(basis.first(), history, site, new Job()))
+              : null;
       // One that came later may yet be read by a job of another kind.
       warning =
           oldest == null || oldest.savedAtMillis > build.publishedMillis()

@@ -315,7 +315,16 @@ public final class Publication implements AutoCloseable {
         likeness.checkNames(rows, site.live(), job);
       }
       job.report("auditing the seam", 0);
-      String verdict = job.awaitWork(audit);
+      String verdict;
+      try {
+        verdict = job.awaitWork(audit);
+      } catch (WrongStampException e) {
+        // A cut's own stamp needs no correcting, and this names the version that it would undo.
+        if (e.isBehind() && request.cut() != null) {
+          lineage.check(basis);
+        }
+        throw e;
+      }
       if (!request.changedOnly() && request.checksParts()) {
         likeness.checkParts(basis.parts(), history, draft.found().lapsed());
       }

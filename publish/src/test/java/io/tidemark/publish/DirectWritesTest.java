@@ -164,8 +164,7 @@ class DirectWritesTest {
     origin.write(List.of(junk));
     long last = origin.log.head();
     var changes = new Reverted("etl", Set.of(), before, last, false);
-    origin.publish(
-        Model.empty(), TestOrigin.changedOnly(last, Guess.ALL).reverting(changes));
+    origin.publish(Model.empty(), TestOrigin.changedOnly(last, Guess.ALL).reverting(changes));
     rewriteAll();
 
     assertThat(night().notice() != null).isEqualTo(valid);

@@ -462,6 +462,17 @@ class LineageTest {
   }
 
   @Test
+  void oneFromALaterCutIsNamedEvenIfTheRowsDoNotShowWhichIsOlder() throws IOException {
+    long at = read(cut());
+    count();
+    publish(table, origin.log.head());
+    table.rows().values().forEach(row -> row.remove("seen"));
+    table.rows().remove("u1");
+    assertThatThrownBy(() -> origin.publish(table, fromCut("cut", at)))
+        .hasMessageContaining("would undo version 2");
+  }
+
+  @Test
   void anEndedCutOfAnIdleTableIsJudgedByItsOwnVersionOrElseTheOldest() throws IOException {
     long at = origin.log.head();
     Model nightly = idleHourly();

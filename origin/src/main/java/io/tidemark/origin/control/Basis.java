@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param at its stamp, together with {@code offsets}
  * @param offsets incomplete once it is {@link #folded}
- * @param first the build reflected every change up to this position that was not void; {@link #CHANGED_ONLY} for a
- *     build of changed rows
+ * @param first the build reflected every change up to this position that was not void; {@link
+ *     #CHANGED_ONLY} for a build of changed rows
  * @param files the digest of the rows as they were given
  * @param parts how many files its job wrote; 0 if that is not known
  * @param counted whether it came with a count of its rows

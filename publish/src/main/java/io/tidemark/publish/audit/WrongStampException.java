@@ -11,6 +11,7 @@ public final class WrongStampException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final transient Map<String, Long> fits;
+  private final boolean behind;
 
   public WrongStampException(AuditVerdict verdict, Guess wayOn) {
     super(
@@ -19,6 +20,12 @@ public final class WrongStampException extends RuntimeException {
             + ". Correct the stamp, or if it is right, add "
             + wayOn.flag());
     fits = verdict.fits();
+    behind = verdict.guess() == Guess.OLDER;
+  }
+
+  /** Whether it only presumes so, because a later version's stamp is further on. */
+  public boolean isBehind() {
+    return behind;
   }
 
   /** The stamp that fits, as fields of an error. */

@@ -12,9 +12,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link Share} keeps of a draft until it is committed or given up. One task at a time. */
+/**
+ * What a {@link Share} keeps of a draft until it is committed or given up. One task at a time, but
+ * a cancelled one may still be running when it is closed.
+ */
 final class Piece implements Closeable {
   /** The index of the output that records a build's {@link BuildEdits}. */
   static final int EDITS = -1;
@@ -25,6 +29,7 @@ final class Piece implements Closeable {
   final boolean stores;
   private final Map<Integer, ChunkOutput> outputs = new TreeMap<>();
   private @Nullable Witness witness;
+  private boolean closed;
 
   Piece(RowSite site, boolean stores) {
     this.site = site;
@@ -32,18 +37,27 @@ final class Piece implements Closeable {
     room = new DiskBudget(site, stores);
   }
 
-  ChunkOutput output(int index) {
+  private void requireOpen() {
+    if (closed) {
+      throw new CancellationException("the draft has been given up");
+    }
+  }
+
+  synchronized ChunkOutput output(int index) {
+    requireOpen();
     return outputs.computeIfAbsent(index, _ -> new ChunkOutput(site, stores));
   }
 
-  Witness witness() throws IOException {
+  synchronized Witness witness() throws IOException {
+    requireOpen();
     witness = witness != null ? witness : new Witness(site);
     return witness;
   }
 
   /** Takes over the edits' output, if there is one. */
-  Findings findings(Plan plan, ErasedRows erased, long base, long position, Job job)
+  synchronized Findings findings(Plan plan, ErasedRows erased, long base, long position, Job job)
       throws IOException {
+    requireOpen();
     var findings = new Findings(site, plan, erased, base, position, job);
     Optional.ofNullable(findings.edits()).ifPresent(edits -> outputs.put(EDITS, edits.output()));
     return findings;
@@ -60,7 +74,8 @@ final class Piece implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    closed = true;
     room.close();
     outputs.values().forEach(ChunkOutput::close);
     if (witness != null) {

@@ -49,7 +49,12 @@ public final class Suspects {
 
   /** The same without the changes at some positions. */
   public Suspects(
-      Reverted wanted, long from, LongPredicate known, @Nullable KeyFilter keys, RowSite site, Job job) {
+      Reverted wanted,
+      long from,
+      LongPredicate known,
+      @Nullable KeyFilter keys,
+      RowSite site,
+      Job job) {
     this.keys = keys;
     long start = Math.max(from, wanted.after());
     site.workers()
@@ -63,7 +68,11 @@ public final class Suspects {
   }
 
   private static Found find(
-      List<Batch> batches, Predicate<WriteHead> wanted, LongPredicate known, long from, long through) {
+      List<Batch> batches,
+      Predicate<WriteHead> wanted,
+      LongPredicate known,
+      long from,
+      long through) {
     LongStream.Builder changes = LongStream.builder();
     var firstOffsets = new HashMap<String, Long>();
     for (Batch whole : batches) {

@@ -272,7 +272,9 @@ public final class Retrace implements Closeable {
                     row,
                     _ ->
                         new Shadow.Edited(
-                            LaterBuilds.tags(row).keySet(), BuildEdits.prefixes(row), entry.kind() != RowChunk.Kind.ROW));
+                            LaterBuilds.tags(row).keySet(),
+                            BuildEdits.prefixes(row),
+                            entry.kind() != RowChunk.Kind.ROW));
               }
             });
       }
@@ -283,7 +285,8 @@ public final class Retrace implements Closeable {
       Shadow shadow = shadow(key);
       EncodedRow row = actual.at(key, log.time());
       EncodedRow mended = shadow.mended(row, replayed.at(key, log.time()));
-      return new Outcome(key, row, mended, shadow.doubted(), shadow.hasMisfit(), !fresh.contains(key));
+      return new Outcome(
+          key, row, mended, shadow.doubted(), shadow.hasMisfit(), !fresh.contains(key));
     }
   }
 

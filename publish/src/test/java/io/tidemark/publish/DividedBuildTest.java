@@ -14,6 +14,7 @@ import io.tidemark.publish.log.Stamp;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +39,10 @@ class DividedBuildTest {
 
   @AfterEach
   void nothingIsLeftOnTheServers() {
-    await().until(() -> origin.chunks.openWriters.get() == 0);
+    // A server that cannot be told of a build's end gives it up after 20 s with no word.
+    await()
+        .atMost(Duration.ofSeconds(origin.servers.down.isEmpty() ? 10 : 30))
+        .until(() -> origin.chunks.openWriters.get() == 0);
     origin.close();
   }
 

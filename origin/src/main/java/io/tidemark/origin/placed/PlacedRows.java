@@ -46,7 +46,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +64,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
   private final ControlState state;
   private final Servers servers;
   private final RowFinder finder;
+  private final SharedReads reads;
   private final StoredParts stored;
   private volatile @Nullable Consensus consensus;
   private volatile ReportTotals tally = ReportTotals.NONE;
@@ -75,6 +75,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
     this.state = state;
     servers = new Servers(env, state);
     finder = new RowFinder(env, self, servers);
+    reads = new SharedReads(env, servers, this::live);
     stored = new StoredParts(servers, bulk);
   }
 
@@ -288,16 +289,7 @@ public final class PlacedRows implements TableRows, RemoteRows {
   @Override
   public CompletableFuture<Optional<ReadState>> read(List<byte[]> keys, long atLeast) {
     List<WantedRow> wanted = keys.stream().map(WantedRow::whole).toList();
-    Set<Integer> parts =
-        wanted.isEmpty()
-            ? Set.of(0)
-            : wanted.stream().map(RowFinder::partOf).collect(Collectors.toSet());
-    return ifAnswered(() ->
-        PinnedState.use(
-            env,
-            servers,
-            new PinnedState.Wish(live(), parts, atLeast, true, null, List.of()),
-            pin -> PinnedRows.read(pin, wanted)));
+    return ifAnswered(() -> reads.read(wanted, atLeast));
   }
 
   @Override

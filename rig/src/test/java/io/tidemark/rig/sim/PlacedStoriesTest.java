@@ -1,5 +1,7 @@
 package io.tidemark.rig.sim;
 
+import io.tidemark.core.Tags;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -342,6 +344,29 @@ class PlacedStoriesTest {
     }
     sim.runFor(ofSeconds(2));
     assertThat(reads).hasSize(400).allMatch(read -> read.getNow(Optional.empty()).isPresent());
+  }
+
+  @Test
+  void readsThatWaitShareAStateWhichIsNewEnoughForEach() {
+    sim.network().delay(ofMillis(20), Duration.ZERO);
+    List<byte[]> key = List.of("user-1".getBytes(UTF_8));
+    var heads = new ArrayList<Long>();
+    var answeredAt = new HashSet<Long>();
+    var reads = new ArrayList<CompletableFuture<Optional<ReadState>>>();
+    for (int i = 0; i < 200; i++, sim.runFor(ofMillis(5))) {
+      heads.add(origin().consensus().head());
+      reads.add(origin().rows().read(key, heads.getLast()));
+      reads.getLast().thenRun(() -> answeredAt.add(sim.nanos() / 10_000_000));
+    }
+    sim.runFor(ofSeconds(1));
+    for (int i = 0; i < reads.size(); i++) {
+      ReadState state = reads.get(i).getNow(Optional.empty()).orElseThrow();
+      assertThat(state.position()).isGreaterThanOrEqualTo(heads.get(i));
+      assertThat(Optional.ofNullable(state.rows(key).getFirst()).map(Tags::toMap).orElse(null))
+          .isEqualTo(ads.truth().rows(state.version(), state.position()).get("user-1"));
+    }
+    // A pin takes two round trips, so the answers come in bursts, and not in every 10 ms.
+    assertThat(answeredAt).hasSizeLessThan(40);
   }
 
   @Test

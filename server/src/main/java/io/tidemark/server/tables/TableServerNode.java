@@ -162,7 +162,17 @@ public final class TableServerNode implements RunningNode {
       take(new TableName(table.name()), table.logId());
       former.isCurrent(new TableName(table.name()), table.logId());
     }
+    try {
+      tidy(placed, callsAll);
+    } finally {
+      if (placedLogs != null || isComplete(placed)) {
+        placedLogs = placed.stream().map(TableList.Table::logId).toList();
+      }
+    }
+  }
 
+  /** Deletes the folders of dropped tables, and {@code callsAll} origins about those of former logs. */
+  private void tidy(List<TableList.Table> placed, boolean callsAll) throws IOException {
     for (String folder : folders.folders()) {
       UUID log = NamedTables.logOf(folder).orElse(null);
       if (log == null || placed.stream().anyMatch(table -> table.logId().equals(log))) {
@@ -178,9 +188,6 @@ public final class TableServerNode implements RunningNode {
       } else if (open.isEmpty() && callsAll) {
         former.review(nameOf(folder), log);
       }
-    }
-    if (!wasReady && isComplete(placed)) {
-      placedLogs = placed.stream().map(TableList.Table::logId).toList();
     }
   }
 
@@ -201,14 +208,13 @@ public final class TableServerNode implements RunningNode {
   }
 
   /** An origin that is behind, or has yet to open a moved table, does not list it as placed. */
-  private boolean isComplete(List<TableList.Table> placed) throws IOException {
-    return placedLogs != null
-        || Json.mapper()
-            .readValue(cluster.get(TableServerList.PATH).join(), TableServerList.class)
-            .servers()
-            .stream()
-            .allMatch(
-                server -> placed.stream().anyMatch(table -> table.name().equals(server.table())));
+  private boolean isComplete(List<TableList.Table> placed) {
+    return Json.mapper()
+        .readTree(cluster.get(TableServerList.PATH).join())
+        .path("servers")
+        .valueStream()
+        .map(server -> server.path("table").asString())
+        .allMatch(name -> placed.stream().anyMatch(table -> table.name().equals(name)));
   }
 
   private synchronized void take(TableName name, UUID logId) {

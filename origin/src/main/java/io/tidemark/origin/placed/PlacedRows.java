@@ -134,11 +134,11 @@ public final class PlacedRows implements TableRows, RemoteRows {
     return servers;
   }
 
-  /** How the servers stand, as this origin hears them. */
   public List<FeatureGate.TableServer> builds() {
     return servers.builds();
   }
 
+  /** How the servers stand, as this origin hears them. */
   public PlacementStatus standing() {
     return PlacementStatus.of(servers, state.control(), stored);
   }

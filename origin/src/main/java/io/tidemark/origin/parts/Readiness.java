@@ -19,9 +19,6 @@ final class Readiness {
   private final String self;
   private volatile @Nullable String lack = "no origin has said what it is to hold";
 
-  /** Whether it started with no part of its own; null until it is told. */
-  private @Nullable Boolean newcomer;
-
   Readiness(String self) {
     this.self = self;
   }
@@ -46,9 +43,6 @@ final class Readiness {
             .filter(part -> part.servers().contains(self))
             .map(Placement.Part::index)
             .collect(Collectors.toSet());
-    if (newcomer == null) {
-      newcomer = own.isEmpty();
-    }
     List<PartStatus> mine = held.stream().filter(part -> own.contains(part.part())).toList();
     Set<ChunkId> retained = control.finishedManifests();
     Set<ChunkId> gone = others == null ? Set.of() : others.gone();
@@ -59,21 +53,16 @@ final class Readiness {
     } else if (others == null || placement.removed().contains(self)) {
       lack = null;
     } else {
-      lack = shortage(placement, held, others.silent(), full);
+      lack = shortage(placement, others.silent(), full);
     }
   }
 
-  /** A newcomer that is too small must not pass for the replacement of a larger server. */
-  private @Nullable String shortage(
-      Placement placement, List<PartStatus> held, List<String> silent, boolean full) {
+  /** Lack of room is no excuse, or a small server would pass for the replacement of a larger. */
+  private @Nullable String shortage(Placement placement, List<String> silent, boolean full) {
     Groups awaited =
         placement.parts().stream()
             .filter(part -> !part.servers().contains(self))
             .filter(part -> !Collections.disjoint(part.servers(), silent))
-            .filter(part ->
-                !full
-                    || Boolean.TRUE.equals(newcomer)
-                    || held.stream().anyMatch(joined -> joined.part() == part.index()))
             .map(Placement.Part::groups)
             .reduce(Groups.NONE, Groups::or);
     return awaited.size() == 0

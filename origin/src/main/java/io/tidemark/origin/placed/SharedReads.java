@@ -72,7 +72,9 @@ final class SharedReads {
             pin -> {
               made.complete(null);
               return CompletableFuture.allOf(
-                  reads.stream().map(read -> answer(read, pin)).toArray(CompletableFuture<?>[]::new));
+                  reads.stream()
+                      .map(read -> answer(read, pin))
+                      .toArray(CompletableFuture<?>[]::new));
             })
         .whenComplete((_, failure) -> {
           made.complete(null);
@@ -86,6 +88,8 @@ final class SharedReads {
   private static CompletableFuture<?> answer(Read read, PinnedState pin) {
     return PinnedRows.read(pin, read.rows)
         .handle((rows, failure) ->
-            failure == null ? read.result.complete(rows) : read.result.completeExceptionally(failure));
+            failure == null
+                ? read.result.complete(rows)
+                : read.result.completeExceptionally(failure));
   }
 }

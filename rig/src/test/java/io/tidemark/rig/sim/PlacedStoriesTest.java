@@ -1,7 +1,5 @@
 package io.tidemark.rig.sim;
 
-import io.tidemark.core.Tags;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -14,6 +12,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.Role;
 import io.tidemark.core.Slice;
 import io.tidemark.core.TableName;
+import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
 import io.tidemark.core.io.Disk;
 import io.tidemark.core.version.ChunkId;
@@ -30,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -299,25 +299,40 @@ class PlacedStoriesTest {
   @Test
   void aReplacementThatIsTooSmallIsNeverReady() {
     SimServer fresh = spareServer();
-    fresh.memoryBytes = 1;
-    ads.servers().getFirst().host.kill();
+    SimServer old = ads.servers().getFirst();
+    // About five parts, in two versions.
+    fresh.memoryBytes =
+        10
+            * old.server().figures().stream()
+                .mapToLong(TableFigures::memoryBytes)
+                .max()
+                .orElseThrow();
+    old.host.kill();
     restart(fresh);
     sim.runFor(ofSeconds(20));
+    assertThat(placement().partsOf(fresh.node.name())).hasSizeBetween(1, 15);
+    assertThat(fresh.server().whyNotReady()).contains("fewer than three copies", "no room");
+
+    fresh.host.kill();
+    restart(fresh);
+    sim.runFor(ofSeconds(5));
+
     assertThat(fresh.server().whyNotReady()).contains("fewer than three copies", "no room");
   }
 
   @Test
   void aServerThatIsAddedOrCanDoNoMoreIsReadyAtOnce() {
     SimServer fresh = spareServer();
-    restart(fresh);
-    sim.runUntil(() -> fresh.server().whyNotReady() == null, ofSeconds(3));
-    fresh.host.kill();
+    SimServer away = ads.servers().getFirst();
     SimServer restarted = ads.servers().get(1);
-    restarted.memoryBytes = 1;
+    away.host.kill();
     restarted.host.kill();
     restart(restarted);
-    ads.servers().getFirst().host.kill();
     sim.runUntil(() -> restarted.server().whyNotReady() == null, ofSeconds(5));
+
+    restart(away);
+    restart(fresh);
+    sim.runUntil(() -> fresh.server().whyNotReady() == null, ofSeconds(3));
   }
 
   private void publishAnother() {

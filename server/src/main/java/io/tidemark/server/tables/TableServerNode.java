@@ -171,7 +171,9 @@ public final class TableServerNode implements RunningNode {
     }
   }
 
-  /** Deletes the folders of dropped tables, and {@code callsAll} origins about those of former logs. */
+  /**
+   * Deletes the folders of dropped tables, and {@code callsAll} origins about those of former logs.
+   */
   private void tidy(List<TableList.Table> placed, boolean callsAll) throws IOException {
     for (String folder : folders.folders()) {
       UUID log = NamedTables.logOf(folder).orElse(null);

@@ -17,3 +17,7 @@ A second reader, who did not write the changes, read their diffs and ran none of
 |---|---|
 | [A counter that two partitions feed](../bugs/restore-miscounts-a-counter-that-two-partitions-feed.md) | The proof holds. Its test gives two lost logs with the same records that end at 1 and at 7, and no sender can supply the order. It excludes only an exact rule, and the table there shows that most of the error can be mended, so the bug rightly stays open |
 | [An increment with no `made`](../bugs/resent-increment-with-no-time-counts-again.md) | The proof holds for a sender that kept no time. It does not cover `write`, which could keep one, so this rightly stays open too |
+
+## [A lost server of a divided build](lost-server-of-a-divided-build.md)
+
+The old test was wrong, as it allowed less time than the server's lease. The new one requires the same state, with the same slack after that lease, and only where a server is cut off.

@@ -15,6 +15,8 @@ The plan was to name the position in the entry. That proved needless: the leader
 
 A write that fits only the live version is saved until the step is proposed, and halts the build as before. Refusing it would be easier, but a connector would then set aside a record for the sake of a build that may never go live.
 
+The first version stopped asking for the second check once the table had switched. A reading showed that a slow check, begun against the old rows, can end after that. Each write now remembers which switch its rows came after.
+
 ## Shared rows
 
 | Option | Verdict |

@@ -126,6 +126,7 @@ class RevertTest extends TableStory {
     post(
         "/v1/changes",
         "{'source': 'tags-1', 'after': -1, 'through': 0, 'changes': [{'op': 'delete', 'key': 'k', 'offset': 0}]}");
+    assertThat(run("writers", "block", "tags").err()).doesNotContain("no write is listed");
     run("sources", "retire", "tags-1", "--table", "spend");
 
     run("revert", "--table", "spend", "--writer", "tags", "--since", "1h", "--wait");

@@ -139,13 +139,20 @@ public final class WritersCommand extends Action {
         if (list(cluster, table)
             .path("writers")
             .valueStream()
-            .anyMatch(each -> each.path("name").asString().equals(name))) {
+            .anyMatch(each -> each.path("name").asString().equals(name))
+            || hasFeed(table)) {
           return code;
         }
       }
       progress(
-          "no write is listed under that name: unless it is a feed's or a publisher's, check it with `tidemark writers`");
+          "no write is listed under that name: unless it is a publisher's, check it with `tidemark writers`");
       return code;
+    }
+
+    private boolean hasFeed(TableName table) throws IOException {
+      try (Origins origins = cluster.connect(table)) {
+        return Replies.tree(origins.call(Call.get("/v1/feeds"))).path("feeds").findValuesAsString("name").contains(name);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.origin.writes;
 
+import java.util.Objects;
 import io.tidemark.core.io.Clock;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
@@ -46,6 +47,9 @@ final class GoingLive {
     private @Nullable RowFetch fetch;
     private long sinceNanos;
 
+    /** The attempt that had ended last when the usual check's rows were asked for. */
+    private @Nullable Attempt after;
+
     /** Whether it was proposed without having passed. */
     private boolean unproved;
   }
@@ -84,6 +88,9 @@ final class GoingLive {
   private @Nullable Attempt open;
 
   private @Nullable Attempt checking;
+
+  /** The last that was proposed, and is no longer checked for. */
+  private @Nullable Attempt ended;
 
   /** {@code later} runs its task under the lock. */
   GoingLive(
@@ -161,12 +168,25 @@ final class GoingLive {
   }
 
   private void stopChecking(Attempt attempt) {
-    checking = attempt.equals(checking) ? null : checking;
+    if (attempt.equals(checking)) {
+      checking = null;
+      ended = attempt.proposed ? attempt : ended;
+    }
+  }
+
+  /** The attempt that a write must be checked for. Its usual rows may be from before the switch. */
+  private @Nullable Attempt dueFor(Second second) {
+    return checking != null ? checking : Objects.equals(second.after, ended) ? null : ended;
   }
 
   /** Starts to get a write's rows in the build, if it needs them and they are on other machines. */
-  void fetch(Second second, Proposal.Save save) {
-    Attempt attempt = checking;
+  void admit(Second second, Proposal.Save save) {
+    second.after = ended;
+    fetch(second, save);
+  }
+
+  private void fetch(Second second, Proposal.Save save) {
+    Attempt attempt = dueFor(second);
     if (attempt == null || !Vetting.isChecked(save)) {
       second.attempt = null;
     } else if (!attempt.equals(second.attempt)) {
@@ -180,8 +200,13 @@ final class GoingLive {
     }
   }
 
-  /** Adds the build's check to the usual one. False if the write is to wait for the rows. */
-  boolean prepare(Second second, Vetting.Check check) {
+  /**
+   * Adds the build's check to the usual one. False if the write is to wait for the rows.
+   *
+   * @param fetched whether the usual one has rows that were asked for when the write came
+   */
+  boolean prepare(Second second, Vetting.Check check, boolean fetched) {
+    second.after = fetched ? second.after : ended;
     fetch(second, check.save());
     Attempt attempt = second.attempt;
     if (attempt == null) {
@@ -232,7 +257,7 @@ final class GoingLive {
 
   /** What is to be proposed, given the usual check's verdict. */
   Proposal judge(Second second, Vetting.Check check, Proposal verdict) {
-    Attempt attempt = checking;
+    Attempt attempt = dueFor(second);
     if (attempt == null || !(verdict instanceof Proposal.Save kept) || !Vetting.isChecked(kept)) {
       return verdict;
     }

@@ -388,7 +388,7 @@ public final class WriterQueues {
       decline(next, OWN_BACKLOG);
     } else {
       next.fetch = vetting.fetch(next.save);
-      goingLive.fetch(next.second, next.save);
+      goingLive.admit(next.second, next.save);
       queue.waiting.add(next);
       queue.bytes += next.weight;
     }
@@ -488,7 +488,7 @@ public final class WriterQueues {
       lookAgain(queue);
       return false;
     }
-    if (!check.isFutile() && !goingLive.prepare(first.second, check)) {
+    if (!check.isFutile() && !goingLive.prepare(first.second, check, first.fetch != null)) {
       check.rows().close();
       lookAgain(queue);
       return false;

@@ -362,6 +362,23 @@ class VettingTest implements TableChecks, WriterQueues.Applied, Loop, Clock {
   }
 
   @Test
+  void aSlowCheckThatOutlastsTheSwitchStillAnswersForTheBuild() {
+    build.start();
+    build.commitMarker();
+    int before = proposed.size();
+    queues.submit(write(WIDEN, COUNT));
+    runLoop();
+    assertThat(slowChecks).hasSize(1);
+
+    proposed.getLast().outcome.complete(new Outcome.Answered(2, new byte[0]));
+    runLoop();
+    tasks.addAll(timers);
+    timers.clear();
+    runAll();
+    assertThat(verdictsAfter(before)).containsExactly(Reason.NOT_A_NUMBER);
+  }
+
+  @Test
   void aLeaderThatHasLostItsTermKnowsNothingOfTheBuild() {
     CompletableFuture<Outcome> result = build.start();
     build.leads = false;

@@ -133,7 +133,7 @@ public final class TableSize {
   }
 
   /** For a limit of size. Every write goes into the versions that have yet to go live, too. */
-  public Optional<Headroom.Size> bytes() {
+  public Optional<Headroom.Size> largest() {
     return live()
         .map(size ->
             new Headroom.Size(

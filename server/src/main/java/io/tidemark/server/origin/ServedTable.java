@@ -160,7 +160,7 @@ final class ServedTable {
             new FeedRoutes(consensus)::catchUp);
     var directWrites = new DirectWrites(publisher.site());
     var size = new TableSize(state, origin.rows(), origin.tableChunks());
-    consensus.measureBy(size::bytes);
+    consensus.measureBy(size::largest);
     var formerFolders = new FormerFolders(consensus::logId);
     formerFolders.register(http);
     observer =

@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one command of a {@link Party}, as lines of JSON. */
-record PublishEvents(BuildSite site, Party party, int uploader, Request request, OutputStream out) {
+record PublishEvents(BuildSite site, Party party, int uploader, Request request, OutputStream out, HungDisk disk) {
   static final Duration INTERVAL = Duration.ofMillis(250);
 
   /** How long the parts of a build wait for one more to start. */
@@ -61,6 +61,7 @@ record PublishEvents(BuildSite site, Party party, int uploader, Request request,
     // itself.
     boolean quiet = party.size() == 1 && !site.remote().isPlaced();
     while (!awaitAny(party.opened)) {
+      endIfDiskHangs();
       if (!quiet) {
         send(party.job.progress());
       }
@@ -86,11 +87,22 @@ record PublishEvents(BuildSite site, Party party, int uploader, Request request,
         put = question;
       }
       awaitAny(party.last, next);
+      endIfDiskHangs();
       if (party.last.isDone()) {
         send(party.last.join());
         return;
       }
       send(party.job.progress());
+    }
+  }
+
+  /** The build's own thread is stuck, so the answer comes from here. */
+  private void endIfDiskHangs() {
+    if (disk.hasLasted()) {
+      var error = ApiException.unavailable("this origin's disk does not answer");
+      party.job.cancel();
+      party.opened.completeExceptionally(error);
+      party.last.complete(failure(error));
     }
   }
 

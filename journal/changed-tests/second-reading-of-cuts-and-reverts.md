@@ -4,7 +4,7 @@ A second reader, who wrote none of these, read each change in [the list](builds-
 
 | Test | Verdict |
 |---|---|
-| `LineageTest.butNotIfTheEditsHaveItWhole` | @@ |
+| `LineageTest.butNotIfTheEditsHaveItWhole` | Stricter in what it compares, but another story. It saves 20 increments between the two nights, where the old test, which was expected to fail, had no write. So that idle case is no longer tried |
 | `LineageTest.withoutItsEarlierStateOnlyABuildThatLeavesItOutIsRefused` | As strict. It runs without the feature, and the test above has the same loss with it |
 | `PastModel` and `PastStory` | As exact: rows and names must still be the model's. But it is less independent. It defined a doubt by two replays, and now restates the product's rule, down to which names it has seen. A mistake in that rule passes. `RevertStoriesTest` has an independent definition, but no deadlines, so a revert of tags that expire has no independent check |
 | `RevertUnderUnknownStampTest` | Stricter: it expects the tag and not only the row |

@@ -137,9 +137,9 @@ public final class WritersCommand extends Action {
       int code = inEach(tables, Call.post(WriterList.RESTRICTIONS_PATH).query("reason", reason));
       for (TableName table : tables) {
         if (list(cluster, table)
-            .path("writers")
-            .valueStream()
-            .anyMatch(each -> each.path("name").asString().equals(name))
+                .path("writers")
+                .valueStream()
+                .anyMatch(each -> each.path("name").asString().equals(name))
             || hasFeed(table)) {
           return code;
         }
@@ -151,7 +151,10 @@ public final class WritersCommand extends Action {
 
     private boolean hasFeed(TableName table) throws IOException {
       try (Origins origins = cluster.connect(table)) {
-        return Replies.tree(origins.call(Call.get("/v1/feeds"))).path("feeds").findValuesAsString("name").contains(name);
+        return Replies.tree(origins.call(Call.get("/v1/feeds")))
+            .path("feeds")
+            .findValuesAsString("name")
+            .contains(name);
       }
     }
   }

@@ -235,7 +235,8 @@ public final class RevertCommand extends Action {
 
   private String describe(RevertReport report) {
     return report.changes() == 0
-        ? "The log has no change of '%s' in that period. Give a name that `tidemark writers` lists: a followed file's lines are under its certificate's or its --name, if it has one.".formatted(writer)
+        ? "The log has no change of '%s' in that period. Give a name that `tidemark writers` lists: a followed file's lines are under its certificate's or its --name, if it has one."
+            .formatted(writer)
         : "Without the %,d changes of '%s' in that period, %,d rows differ."
             .formatted(report.changes(), writer, report.rows());
   }

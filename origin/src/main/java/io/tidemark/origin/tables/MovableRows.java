@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -177,6 +178,11 @@ public final class MovableRows implements TableRows {
   @Override
   public boolean hasLoaded(long version) {
     return now().hasLoaded(version);
+  }
+
+  @Override
+  public OptionalLong anomalies(long version) {
+    return TableRows.super.anomalies(version);
   }
 
   @Override

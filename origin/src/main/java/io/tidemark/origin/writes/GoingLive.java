@@ -1,6 +1,5 @@
 package io.tidemark.origin.writes;
 
-import java.util.Objects;
 import io.tidemark.core.io.Clock;
 import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Outcome.Reason;
@@ -8,6 +7,7 @@ import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.TableView;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;

@@ -268,6 +268,8 @@ class AdmissionStoriesTest {
     host().wipe();
     bad.add(2L);
     refresh();
+    // Until its parent has heard, a host may rightly start on version 1.
+    until(() -> fleet.relays().stream().allMatch(relay -> relay.catalog().live() == 2));
     host().start();
     sim.runFor(ofSeconds(5));
     assertThat(ready()).isFalse();

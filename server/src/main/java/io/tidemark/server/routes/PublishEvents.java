@@ -18,7 +18,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one command of a {@link Party}, as lines of JSON. */
-record PublishEvents(BuildSite site, Party party, int uploader, Request request, OutputStream out, HungDisk disk) {
+record PublishEvents(
+    BuildSite site, Party party, int uploader, Request request, OutputStream out, HungDisk disk) {
   static final Duration INTERVAL = Duration.ofMillis(250);
 
   /** How long the parts of a build wait for one more to start. */

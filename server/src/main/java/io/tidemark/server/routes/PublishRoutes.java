@@ -217,7 +217,8 @@ public final class PublishRoutes {
         out -> {
           Party party = join((int) uploader, (int) parts, member);
           try {
-            new PublishEvents(site, party, (int) uploader, request, out, HungDisk.of(consensus)).stream(asked, leads);
+            new PublishEvents(site, party, (int) uploader, request, out, HungDisk.of(consensus))
+                .stream(asked, leads);
           } finally {
             party.leave((int) uploader, member);
             if (party.isOver()) {

@@ -7,7 +7,8 @@
 Every host already carried the position of its last erasure, for its own backups. It now reports it, and `restore` compares that with the backup and the list, by their epochs.
 
 The plan asked only for some `--erasures`. But the manual says to name the backup itself if no list is newer, so that would have been typed at once, and the user would have come back. The list must have the erasure, or the operator says `--forget-erasures`.
-If a host is of a third log, nothing can be compared, and any list will do.
+At first any list would do for a host of a third log, as nothing can be compared. An independent test brought a user back that way twice: with a standby's backup, and by repeating a restore.
+Now the backup or a list must be known to have the erasure. Only those that came with a restore, at position 0, are left to the operator's word.
 
 Hosts look for a missing table every 12 s, so the command waits until the table is 16 s old. It creates all tables first, and waits once.
 

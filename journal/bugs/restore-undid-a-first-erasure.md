@@ -8,6 +8,6 @@
 
 **Fix.** Hosts report their last erasure. `restore` lets them be heard, and refuses if neither the backup nor the list has it. [The design](../survivors-are-asked.md) has the rest.
 
-**Test.** `RecoveryRefusalsTest.soIsABackupFromBeforeTheFirstErasure`, and the script `restore-before-the-first-erasure-brings-the-user-back`.
+**Test.** `RecoveryRefusalsTest.soIsABackupFromBeforeTheFirstErasure` and the two tests that a second independent test led to, `soIsAStandbysBackup…` and `andASecondRestore…`. Also the script `restore-before-the-first-erasure-brings-the-user-back`.
 
 **Cost.** Up to 16 s of a restore. With no running host of this release, behind relays of this release, an erasure that no backup has is still lost.

@@ -229,6 +229,50 @@ class RecoveryRefusalsTest extends TableStory {
     }
   }
 
+  @Test
+  void soIsAStandbysBackupFromBeforeASubscribersErasure() throws Exception {
+    create("t");
+    erase("t", "early");
+    Path level = dir.resolve("level");
+    Path behind = dir.resolve("behind");
+    try (var standby = new OneOrigin(dir.resolve("standby"));
+        SidecarNode node = sidecar("t")) {
+      done(standby.run("table", "create", "t", "--no-builds", "--await-restore"));
+      for (Path backup : List.of(behind, level)) {
+        node.subscriber().table("t").awaitPosition(write("t", List.of(Change.erase(backup.equals(level) ? "k" : "j"))), LIMIT);
+        done(standby.run("follow", "--table", "t", "--from", origin.url(), "--until-end"));
+        done(standby.run("backup", "--table", "t", "--to", backup));
+      }
+      loseTheOrigin();
+      run("table", "create", "t", "--no-builds", "--await-restore");
+      awaitOrphan();
+
+      assertThat(refusal("restore", "--from", behind, "--erasures", behind)).contains("has applied an erasure");
+      run("restore", "--from", behind, "--erasures", level);
+      assertThat(value(origin, "t")).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andASecondRestoreIfTheFirstsSubscriberHasErasedSince(boolean erases) throws Exception {
+    create("t");
+    erase("t", "early");
+    Path night = backUp("--table", "t");
+    loseTheOrigin();
+    run("restore", "--from", night, "--erasures", night);
+    long last = erases ? write("t", List.of(Change.erase("k"))) : put("t", "later");
+    try (SidecarNode node = sidecar("t")) {
+      node.subscriber().table("t").awaitPosition(last, LIMIT);
+      loseTheOrigin();
+      run("table", "create", "t", "--no-builds", "--await-restore");
+      awaitOrphan();
+      Outcome again = origin.run("restore", "--from", night, "--erasures", night);
+      assertThat(again.err().contains("has applied an erasure")).isEqualTo(erases);
+      assertThat(again.code()).isEqualTo(erases ? 1 : 0);
+    }
+  }
+
   private void eraseAndReturn(String value) {
     erase("t", "k");
     write("t", List.of(Change.unerase("k")));

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.client.http.Call;
@@ -50,20 +51,16 @@ public final class Survivors {
     List<ErasureList> lists =
         given.stream().map(GivenErasures::list).filter(Objects::nonNull).toList();
     for (AdoptionCost.Erasure erasure : heard.erasures()) {
-      // Where neither is of its log, the operator's word that the list is the newest must do.
-      boolean comparable =
-          erasure.logId().equals(backup.logId())
-              || lists.stream().anyMatch(list -> list.logId().equals(erasure.logId()));
-      if (comparable
-          ? !isIn(erasure, backup) && lists.stream().noneMatch(list -> isIn(erasure, list))
-          : lists.isEmpty()) {
+      // One at position 0 came with a restore. Only the operator knows which list has those.
+      boolean inherited = erasure.position() == 0 && !lists.isEmpty();
+      if (!inherited && !isIn(erasure, backup) && lists.stream().noneMatch(list -> isIn(erasure, list))) {
         throw new Failure(
             "erased keys of the table %s could come back: the subscriber %s has applied an erasure, at position %d, that %s. Give --erasures a backup or list from the origins that was taken since. If there is none, add --forget-erasures, and erase those keys again"
                 .formatted(
                     backup.spec().name(),
                     erasure.subscriber(),
                     erasure.position(),
-                    given.isEmpty() ? "this backup lacks" : "both this backup and that list lack"));
+                    given.isEmpty() ? "this backup lacks" : "neither this backup nor that list is known to have"));
       }
     }
   }
@@ -75,7 +72,9 @@ public final class Survivors {
   private static boolean isIn(AdoptionCost.Erasure erasure, ErasureList list) {
     var noted = list.erasureHistory();
     ErasureList.Followed copied = list.followed();
-    return isIn(
+    HeldState start = noted.restored();
+    return (start != null && isIn(erasure, start.logId(), start.history(), start.position()))
+        || isIn(
             erasure,
             list.logId(),
             EpochHistory.ofChange(noted.epochs(), list.position()),

@@ -171,6 +171,26 @@ class BackupTest {
   }
 
   @Test
+  void changedRowsMakeNoBackupOfATableYounger(@TempDir Path own) throws Exception {
+    try (var origin = new OneOrigin(own, "{\"key\": \"first\"}");
+        var sidecar =
+            SidecarNode.start(
+                NodeOptions.loopback(own.resolve("bidder"), "bidder", List.of(origin.url())))) {
+      await().atMost(Duration.ofSeconds(30)).until(() -> ageMs(origin) > 3000);
+      Path hourly = own.resolve("hourly");
+      origin.run("cut", "--stamp", hourly);
+      Files.writeString(hourly.resolve("rows.jsonl"), "{\"key\": \"next\"}");
+      long age = ageMs(origin);
+      TableStory.done(origin.run("publish", hourly, "--changed-only", "--force", "--one-wave", "--wait"));
+
+      assertThat(origin.call(Call.get("/v1/cursors")).path("age_ms").asLong()).isGreaterThan(age - 1000);
+      awaitVersion(sidecar, 2);
+      origin.run("backup", "--to", own.resolve("rescue"), "--subscriber", sidecar.node().http());
+      assertThat(Json.mapper().readTree(own.resolve("rescue/backup.json")).path("age_ms").asLong()).isGreaterThan(age - 1000);
+    }
+  }
+
+  @Test
   @ExpectedToFail("nothing in it says when its table was built")
   void soDoesOneOfReleaseTwo(@TempDir Path own) throws Exception {
     await().atMost(Duration.ofSeconds(30)).until(() -> ageMs(former) > 3000);

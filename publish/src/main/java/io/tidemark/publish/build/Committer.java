@@ -58,9 +58,14 @@ final class Committer implements AutoCloseable {
   Cursors cursorsAfter(Terms terms, @Nullable Premises premises) {
     job.report("syncing its chunks", 0);
     VersionHistory history = versions.history();
+    // Changed rows leave the table as old as it was.
+    long agesWith =
+        terms.basis() != null && terms.basis().isChangedOnly()
+            ? history.latest().map(Published::number).orElse(0L)
+            : terms.rollbackOf();
     return site.sources()
         .cursorsAfter(gate -> new Entrance(history, gate).admit(terms, premises))
-        .withBuilt(site.sources().builtMillis(terms.rollbackOf()) - terms.ageMillis());
+        .withBuilt(site.sources().builtMillis(agesWith) - terms.ageMillis());
   }
 
   /** Returns once a majority has the version's whole chain, and its deltas. */

@@ -34,3 +34,8 @@ Keeping the way open would mean not holding the time, which is the miscount agai
 
 A table that 0.4.1 copied into after its takeover has a live source, no feed for it, and data of its own. Having the leader retire that source again was weighed.
 It would hold the time, and so end downgrades by a plain upgrade. The state is read as a takeover instead, with no entry. The leader refuses that feed's proof, or a running `follow` would undo the reading.
+
+## A leader of 0.4.1
+
+The first matrix passed by luck. In a new cluster that awaits rows, such a leader enables not even its own features. The other origins waited for those, now with writes too, so `follow` could not get as far as asking.
+They no longer wait under that leader. The matrix now asks the older origin to lead, and the commands name older origins themselves, as those say nothing.

@@ -6,6 +6,6 @@
 
 **Cause.** Table servers send no reports, and the gate knew only of voters and reports.
 
-**Fix.** A server states its release and features as it connects, and one that states none is of 0.5.0. The gate and `status` count each that has a link or a part.
+**Fix.** A server states its release and features as it connects, and one that states none is of 0.5.0. The gate and `status` count each that has a link or a part. A second reader found that idle servers have neither, so they state the same when they list the tables, and count for 20 s after that.
 
-**Test.** `FeatureGateTest.aTableServerCountsLikeAnyOtherNode`.
+**Test.** `FeatureGateTest.aTableServerCountsLikeAnyOtherNode`, `StandbyFeaturesTest.anIdleTableServerOfTheLastReleaseHoldsTheNewFeatureBack`, and the script `feature-is-enabled-over-old-table-servers`.

@@ -28,6 +28,7 @@ def awaiting(name: str) -> tuple[Cluster, Node]:
     c = Cluster(name, 3, "--await-restore", start=False)
     odd = c.origins[-1]
     odd.tm = FORMER if FAULT == "older" else TM
+    odd.flags += ["--preferred-leader"] * (FAULT == "older")
     for o in c.origins:
         o.start()
 

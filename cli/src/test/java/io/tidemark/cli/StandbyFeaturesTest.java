@@ -1,5 +1,8 @@
 package io.tidemark.cli;
 
+import io.tidemark.api.status.TableServerList;
+import io.tidemark.api.status.TableList;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -51,6 +54,15 @@ class StandbyFeaturesTest extends TableStory {
       assertThat(empty.run("table", "create", "t", "--placed").err()).contains(Features.RELEASE_5);
       done(empty.run("table", "create", "t", "--placed", "--await-restore"));
       assertThat(enabled(empty)).isEqualTo(Features.BASELINE.size() + 1);
+    }
+  }
+
+  @Test
+  void anIdleTableServerOfTheLastReleaseHoldsTheNewFeatureBack() throws Exception {
+    try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
+      Call inherit = Call.post("/v1/copies/features").query("names", "release-5,release-5-1").retryFor(LIMIT);
+      empty.call(Call.get(TableList.PATH).query(TableServerList.CALLER, "idle"));
+      assertThatThrownBy(() -> empty.call(inherit)).hasMessageContainingAll("release-5-1", "upgrade of idle");
     }
   }
 

@@ -12,6 +12,9 @@ public record TableServerList(List<Server> servers, List<String> idle) {
   /** The parameter in which a server gives its name when it lists the tables. */
   public static final String CALLER = "table_server";
 
+  /** The parameter in which it then states its build, in hexadecimal. */
+  public static final String BUILD = "build";
+
   public static final String PATH = "/v1/table-servers";
 
   /**

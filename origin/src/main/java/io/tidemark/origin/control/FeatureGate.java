@@ -64,6 +64,7 @@ public final class FeatureGate {
   private final Queue<Orphan> orphans = new ConcurrentLinkedQueue<>();
   private volatile Supplier<Stream<FeatureGate>> others = Stream::empty;
   private volatile Supplier<List<TableServer>> servers = List::of;
+  private volatile Supplier<List<TableServer>> callers = List::of;
   private volatile BooleanSupplier follows = () -> false;
   private volatile BooleanSupplier unused = () -> false;
   private volatile BooleanSupplier timeIsHeld = () -> false;
@@ -94,6 +95,11 @@ public final class FeatureGate {
     servers = tableServers;
   }
 
+  /** Names the servers that call this origin, with or without a table to hold. */
+  public void countCallers(Supplier<List<TableServer>> tableServers) {
+    callers = tableServers;
+  }
+
   /** For a table that is being dropped. Its hosts may yet load another of its name. */
   public void leaveNodesToOthers() {
     for (String feature : offered()) {
@@ -116,7 +122,7 @@ public final class FeatureGate {
   }
 
   public List<TableServer> tableServers() {
-    return servers.get();
+    return Stream.concat(servers.get().stream(), callers.get().stream()).toList();
   }
 
   /**
@@ -282,12 +288,23 @@ public final class FeatureGate {
    * write, so that neither begins by older rules. A new cluster does not wait for an older node.
    */
   public Optional<String> imminent() {
+    if (!state.features().containsAll(Features.BASELINE) && isLedByOldest() && awaitsPrimary()) {
+      // Such a leader enables nothing until `follow` or `restore` has got through.
+      return Optional.empty();
+    }
     return Features.supported().stream()
         .filter(feature -> !state.features().contains(feature))
         .filter(feature ->
             isSettled(feature)
                 || (unused.getAsBoolean() && !awaitsPrimary() && lackedBy(feature).isEmpty()))
         .findFirst();
+  }
+
+  /** Whether an origin of release 0.4.1 leads. */
+  private boolean isLedByOldest() {
+    return voters.get().stream()
+        .map(standings)
+        .anyMatch(one -> one != null && one.leader() && one.nodeInfo().features().equals(Features.BASELINE));
   }
 
   /** Whether no node that lacks it can be served in any case. */

@@ -176,6 +176,7 @@ public final class OriginNode implements RunningNode {
     Dashboard.register(http.wholeNode());
     new OriginRoutes(origin.memberChanges(), origin.proposer()).register(http.wholeNode());
     var servers = new RunningServers();
+    origin.features().countCallers(servers::builds);
     new TableRoutes(origin, named, servers).register(http);
     new TableServerRoutes(origin, named, servers).register(http);
     show(TableName.DEFAULT, first);

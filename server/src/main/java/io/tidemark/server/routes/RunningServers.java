@@ -1,5 +1,12 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.origin.control.FeatureGate.TableServer;
+import io.tidemark.origin.parts.ServerReply;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.codec.FieldReader;
+import java.util.HexFormat;
 import io.tidemark.api.status.TableServerList;
 import io.tidemark.node.http.Request;
 import java.time.Duration;
@@ -18,21 +25,39 @@ public final class RunningServers {
   private static final int MOST = 1000;
   private static final int NAME_CHARS = 255;
 
+  private record Called(NodeInfo build, long atNanos) {}
+
   /** By name, the one that called last at the end. */
-  private final SequencedMap<String, Long> calledNanos = new LinkedHashMap<>();
+  private final SequencedMap<String, Called> calls = new LinkedHashMap<>();
 
   synchronized void note(Request request) {
     String name = request.query(TableServerList.CALLER);
     if (name != null && name.length() <= NAME_CHARS && request.seesAllTables()) {
-      calledNanos.putLast(name.replaceAll("\\p{Cc}", "?"), System.nanoTime());
-      if (calledNanos.size() > MOST) {
-        calledNanos.pollFirstEntry();
+      calls.putLast(name.replaceAll("\\p{Cc}", "?"), new Called(build(request), System.nanoTime()));
+      if (calls.size() > MOST) {
+        calls.pollFirstEntry();
       }
     }
   }
 
-  synchronized List<String> heard() {
-    calledNanos.values().removeIf(nanos -> System.nanoTime() - nanos > REMEMBERED_NANOS);
-    return calledNanos.keySet().stream().sorted().toList();
+  private static NodeInfo build(Request request) {
+    String hex = request.query(TableServerList.BUILD);
+    try {
+      return hex == null ? ServerReply.FIRST_BUILD : NodeInfo.read(FieldReader.of(HexFormat.of().parseHex(hex)));
+    } catch (IllegalArgumentException | MalformedException _) {
+      throw ApiException.badRequest("build is not as a table server gives it");
+    }
+  }
+
+  List<String> heard() {
+    return builds().stream().map(TableServer::name).sorted().toList();
+  }
+
+  public synchronized List<TableServer> builds() {
+    long now = System.nanoTime();
+    calls.values().removeIf(call -> now - call.atNanos > REMEMBERED_NANOS);
+    return calls.entrySet().stream()
+        .map(each -> new TableServer(each.getKey(), each.getValue().build, Duration.ofNanos(now - each.getValue().atNanos)))
+        .toList();
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.server.tables;
 
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.core.codec.FieldWriter;
+import java.util.HexFormat;
 import io.tidemark.api.status.TableList;
 import io.tidemark.api.status.TableServerList;
 import io.tidemark.bulk.Bulk;
@@ -136,7 +139,8 @@ public final class TableServerNode implements RunningNode {
   /** Origins that have lost their disks do not list a table either, so only a drop deletes one. */
   private void look() throws IOException {
     Call call =
-        Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name());
+        Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name())
+            .query(TableServerList.BUILD, HexFormat.of().formatHex(FieldWriter.toBytes(NodeInfo.own(null)::write)));
     List<TableList.Table> all =
         Json.mapper().readValue(cluster.get(call.target()).join(), TableList.class).tables();
     boolean callsAll = looks++ % LOOKS_TO_A_ROUND_OF_CALLS == 0;

@@ -1,5 +1,6 @@
 package io.tidemark.transfer.backup;
 
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.seed.CapturedState;
@@ -113,9 +114,7 @@ public final class Seeding {
         if (lacked.isEmpty()) {
           return;
         }
-        why =
-            "the feature %s is not enabled: `tidemark status` says why, or which origins to upgrade"
-                .formatted(lacked.getFirst());
+        why = "the feature %s is not enabled: %s".formatted(lacked.getLast(), olderOrigins(table));
       } catch (RefusedException e) {
         if (!e.code().equals("feature_disabled")) {
           throw e;
@@ -129,6 +128,18 @@ public final class Seeding {
       }
       said = why;
     }
+  }
+
+  /** An origin of an earlier release does not say why it has enabled nothing. */
+  private static String olderOrigins(Origins table) {
+    List<String> older =
+        Replies.tree(table.call(Call.get("/v1/fleet").retryFor(RETRY)))
+            .path("origins")
+            .valueStream()
+            .filter(each -> each.hasNonNull("release") && !each.path("release").asString().equals(NodeInfo.RELEASE))
+            .map(each -> each.path("name").asString())
+            .toList();
+    return older.isEmpty() ? "`tidemark status` says why" : "it waits for an upgrade of " + String.join(", ", older);
   }
 
   /** For a table that had no version. Its first build takes the place of a backup's rows. */

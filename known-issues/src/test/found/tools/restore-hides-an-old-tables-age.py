@@ -27,7 +27,10 @@ def scenario():
     c.o.wipe().start("--await-restore").wait()
     c.cli("restore", "--from", DIR / "backup", quiet=True)
     after = c.o.get("/v1/fleet")["version_age_ms"]
-    return after >= before, f"expected an age of at least {before} ms, got {after} ms, and {c.cli(*check, ok=False, quiet=True).said!r}"
+    return (
+        after >= before,
+        f"expected an age of at least {before} ms, got {after} ms, and {c.cli(*check, ok=False, quiet=True).said!r}",
+    )
 
 
 run(scenario)

@@ -181,12 +181,15 @@ class BackupTest {
       origin.run("cut", "--stamp", hourly);
       Files.writeString(hourly.resolve("rows.jsonl"), "{\"key\": \"next\"}");
       long age = ageMs(origin);
-      TableStory.done(origin.run("publish", hourly, "--changed-only", "--force", "--one-wave", "--wait"));
+      TableStory.done(
+          origin.run("publish", hourly, "--changed-only", "--force", "--one-wave", "--wait"));
 
-      assertThat(origin.call(Call.get("/v1/cursors")).path("age_ms").asLong()).isGreaterThan(age - 1000);
+      assertThat(origin.call(Call.get("/v1/cursors")).path("age_ms").asLong())
+          .isGreaterThan(age - 1000);
       awaitVersion(sidecar, 2);
       origin.run("backup", "--to", own.resolve("rescue"), "--subscriber", sidecar.node().http());
-      assertThat(Json.mapper().readTree(own.resolve("rescue/backup.json")).path("age_ms").asLong()).isGreaterThan(age - 1000);
+      assertThat(Json.mapper().readTree(own.resolve("rescue/backup.json")).path("age_ms").asLong())
+          .isGreaterThan(age - 1000);
     }
   }
 

@@ -239,7 +239,10 @@ class RecoveryRefusalsTest extends TableStory {
         SidecarNode node = sidecar("t")) {
       done(standby.run("table", "create", "t", "--no-builds", "--await-restore"));
       for (Path backup : List.of(behind, level)) {
-        node.subscriber().table("t").awaitPosition(write("t", List.of(Change.erase(backup.equals(level) ? "k" : "j"))), LIMIT);
+        node.subscriber()
+            .table("t")
+            .awaitPosition(
+                write("t", List.of(Change.erase(backup.equals(level) ? "k" : "j"))), LIMIT);
         done(standby.run("follow", "--table", "t", "--from", origin.url(), "--until-end"));
         done(standby.run("backup", "--table", "t", "--to", backup));
       }
@@ -247,7 +250,8 @@ class RecoveryRefusalsTest extends TableStory {
       run("table", "create", "t", "--no-builds", "--await-restore");
       awaitOrphan();
 
-      assertThat(refusal("restore", "--from", behind, "--erasures", behind)).contains("has applied an erasure");
+      assertThat(refusal("restore", "--from", behind, "--erasures", behind))
+          .contains("has applied an erasure");
       run("restore", "--from", behind, "--erasures", level);
       assertThat(value(origin, "t")).isNull();
     }

@@ -1,12 +1,12 @@
 package io.tidemark.cli;
 
-import io.tidemark.api.status.TableServerList;
-import io.tidemark.api.status.TableList;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tidemark.api.status.TableList;
+import io.tidemark.api.status.TableServerList;
 import io.tidemark.client.http.Call;
 import io.tidemark.core.Features;
 import io.tidemark.formats.Json;
@@ -60,9 +60,11 @@ class StandbyFeaturesTest extends TableStory {
   @Test
   void anIdleTableServerOfTheLastReleaseHoldsTheNewFeatureBack() throws Exception {
     try (var empty = OneOrigin.awaitingRestore(dir.resolve("empty"))) {
-      Call inherit = Call.post("/v1/copies/features").query("names", "release-5,release-5-1").retryFor(LIMIT);
+      Call inherit =
+          Call.post("/v1/copies/features").query("names", "release-5,release-5-1").retryFor(LIMIT);
       empty.call(Call.get(TableList.PATH).query(TableServerList.CALLER, "idle"));
-      assertThatThrownBy(() -> empty.call(inherit)).hasMessageContainingAll("release-5-1", "upgrade of idle");
+      assertThatThrownBy(() -> empty.call(inherit))
+          .hasMessageContainingAll("release-5-1", "upgrade of idle");
     }
   }
 

@@ -304,7 +304,10 @@ public final class ControlState implements ReplicatedState {
   @Override
   public @Nullable Long liveAgeMillis(long nowMillis) {
     VersionHistory history = control().history();
-    return history.live().map(live -> history.ageMillis(history.wholeBuildBehind(live), nowMillis)).orElse(null);
+    return history
+        .live()
+        .map(live -> history.ageMillis(history.wholeBuildBehind(live), nowMillis))
+        .orElse(null);
   }
 
   @Override

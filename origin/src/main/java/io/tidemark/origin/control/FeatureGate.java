@@ -304,7 +304,8 @@ public final class FeatureGate {
   private boolean isLedByOldest() {
     return voters.get().stream()
         .map(standings)
-        .anyMatch(one -> one != null && one.leader() && one.nodeInfo().features().equals(Features.BASELINE));
+        .anyMatch(one ->
+            one != null && one.leader() && one.nodeInfo().features().equals(Features.BASELINE));
   }
 
   /** Whether no node that lacks it can be served in any case. */

@@ -496,13 +496,17 @@ public final class Origin {
     return new ChunksWithCursors(bulk, () -> consensus.cursors(1), this::builtMillis);
   }
 
-  /** When a version's last whole build was made, on this machine's clock; now if there is no such version. */
+  /**
+   * When a version's last whole build was made, on this machine's clock; now if there is no such
+   * version.
+   */
   public long builtMillis(long version) {
     VersionHistory history = state.control().history();
     return loops.control().clock().wallMillis()
         - history
             .get(version)
-            .map(known -> history.ageMillis(history.wholeBuildBehind(known), consensus.wallMillis()))
+            .map(
+                known -> history.ageMillis(history.wholeBuildBehind(known), consensus.wallMillis()))
             .orElse(0L);
   }
 

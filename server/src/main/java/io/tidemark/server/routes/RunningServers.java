@@ -1,15 +1,15 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.status.TableServerList;
+import io.tidemark.core.codec.FieldReader;
+import io.tidemark.core.codec.MalformedException;
+import io.tidemark.core.fleet.NodeInfo;
+import io.tidemark.node.http.ApiException;
+import io.tidemark.node.http.Request;
 import io.tidemark.origin.control.FeatureGate.TableServer;
 import io.tidemark.origin.parts.ServerReply;
-import io.tidemark.node.http.ApiException;
-import io.tidemark.core.fleet.NodeInfo;
-import io.tidemark.core.codec.MalformedException;
-import io.tidemark.core.codec.FieldReader;
-import java.util.HexFormat;
-import io.tidemark.api.status.TableServerList;
-import io.tidemark.node.http.Request;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -43,7 +43,9 @@ public final class RunningServers {
   private static NodeInfo build(Request request) {
     String hex = request.query(TableServerList.BUILD);
     try {
-      return hex == null ? ServerReply.FIRST_BUILD : NodeInfo.read(FieldReader.of(HexFormat.of().parseHex(hex)));
+      return hex == null
+          ? ServerReply.FIRST_BUILD
+          : NodeInfo.read(FieldReader.of(HexFormat.of().parseHex(hex)));
     } catch (IllegalArgumentException | MalformedException _) {
       throw ApiException.badRequest("build is not as a table server gives it");
     }
@@ -57,7 +59,11 @@ public final class RunningServers {
     long now = System.nanoTime();
     calls.values().removeIf(call -> now - call.atNanos > REMEMBERED_NANOS);
     return calls.entrySet().stream()
-        .map(each -> new TableServer(each.getKey(), each.getValue().build, Duration.ofNanos(now - each.getValue().atNanos)))
+        .map(each ->
+            new TableServer(
+                each.getKey(),
+                each.getValue().build,
+                Duration.ofNanos(now - each.getValue().atNanos)))
         .toList();
   }
 }

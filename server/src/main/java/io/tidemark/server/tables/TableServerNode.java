@@ -1,8 +1,5 @@
 package io.tidemark.server.tables;
 
-import io.tidemark.core.fleet.NodeInfo;
-import io.tidemark.core.codec.FieldWriter;
-import java.util.HexFormat;
 import io.tidemark.api.status.TableList;
 import io.tidemark.api.status.TableServerList;
 import io.tidemark.bulk.Bulk;
@@ -15,7 +12,9 @@ import io.tidemark.core.HeapShare;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
+import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.fleet.HeldState;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Disk;
 import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
@@ -29,6 +28,7 @@ import io.tidemark.stream.StreamSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -139,8 +139,12 @@ public final class TableServerNode implements RunningNode {
   /** Origins that have lost their disks do not list a table either, so only a drop deletes one. */
   private void look() throws IOException {
     Call call =
-        Call.get(TableList.PATH).query("stale", true).query(TableServerList.CALLER, node().name())
-            .query(TableServerList.BUILD, HexFormat.of().formatHex(FieldWriter.toBytes(NodeInfo.own(null)::write)));
+        Call.get(TableList.PATH)
+            .query("stale", true)
+            .query(TableServerList.CALLER, node().name())
+            .query(
+                TableServerList.BUILD,
+                HexFormat.of().formatHex(FieldWriter.toBytes(NodeInfo.own(null)::write)));
     List<TableList.Table> all =
         Json.mapper().readValue(cluster.get(call.target()).join(), TableList.class).tables();
     boolean callsAll = looks++ % LOOKS_TO_A_ROUND_OF_CALLS == 0;

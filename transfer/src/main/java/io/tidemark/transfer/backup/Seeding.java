@@ -1,6 +1,5 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.publish.PublishRequest;
 import io.tidemark.api.seed.CapturedState;
@@ -11,6 +10,7 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.codec.FieldWriter;
+import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.formats.Json;
 import io.tidemark.formats.table.TableFile;
@@ -136,10 +136,14 @@ public final class Seeding {
         Replies.tree(table.call(Call.get("/v1/fleet").retryFor(RETRY)))
             .path("origins")
             .valueStream()
-            .filter(each -> each.hasNonNull("release") && !each.path("release").asString().equals(NodeInfo.RELEASE))
+            .filter(each ->
+                each.hasNonNull("release")
+                    && !each.path("release").asString().equals(NodeInfo.RELEASE))
             .map(each -> each.path("name").asString())
             .toList();
-    return older.isEmpty() ? "`tidemark status` says why" : "it waits for an upgrade of " + String.join(", ", older);
+    return older.isEmpty()
+        ? "`tidemark status` says why"
+        : "it waits for an upgrade of " + String.join(", ", older);
   }
 
   /** For a table that had no version. Its first build takes the place of a backup's rows. */

@@ -1,11 +1,11 @@
 package io.tidemark.transfer.backup;
 
-import io.tidemark.core.fleet.HeldState;
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.fleet.HeldState;
 import io.tidemark.transfer.Failure;
 import io.tidemark.transfer.Pause;
 import io.tidemark.transfer.Replies;
@@ -53,14 +53,18 @@ public final class Survivors {
     for (AdoptionCost.Erasure erasure : heard.erasures()) {
       // One at position 0 came with a restore. Only the operator knows which list has those.
       boolean inherited = erasure.position() == 0 && !lists.isEmpty();
-      if (!inherited && !isIn(erasure, backup) && lists.stream().noneMatch(list -> isIn(erasure, list))) {
+      if (!inherited
+          && !isIn(erasure, backup)
+          && lists.stream().noneMatch(list -> isIn(erasure, list))) {
         throw new Failure(
             "erased keys of the table %s could come back: the subscriber %s has applied an erasure, at position %d, that %s. Give --erasures a backup or list from the origins that was taken since. If there is none, add --forget-erasures, and erase those keys again"
                 .formatted(
                     backup.spec().name(),
                     erasure.subscriber(),
                     erasure.position(),
-                    given.isEmpty() ? "this backup lacks" : "neither this backup nor that list is known to have"));
+                    given.isEmpty()
+                        ? "this backup lacks"
+                        : "neither this backup nor that list is known to have"));
       }
     }
   }

@@ -40,6 +40,8 @@ def awaiting(name: str) -> tuple[Cluster, Node]:
     must("the origins", formed)
     if FAULT == "down":
         odd.kill()
+    else:
+        must("the older origin to lead", lambda: c.leader() is odd)
     return c, odd
 
 

@@ -70,6 +70,14 @@ class MergeNamesTest extends TableStory {
   }
 
   @Test
+  void butItKeepsNoRowThatItDidNotChangeAndTheJobDropped() throws IOException {
+    Path night = cut();
+    publish("{'key': 'ann', 'tags': {'consent': 'yes', 'old': null}}", cut(), "--merge");
+    publish("{'key': 'bob', 'tags': {'city': 'Rome'}}", night, "--one-wave");
+    assertThat(rows()).containsExactly("{'key':'bob','tags':{'city':'Rome'}}");
+  }
+
+  @Test
   void soDoesAPrefixThatItReplacesForARevertToo() throws IOException {
     Path night = cut();
     run("write", lines("{'op': 'remove_tags', 'key': 'ann', 'names': ['city']}"), "--name", "etl");

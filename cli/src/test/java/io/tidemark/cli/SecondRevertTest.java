@@ -65,6 +65,18 @@ class SecondRevertTest extends TableStory {
   }
 
   @Test
+  void aBuildFromAValueThatTheFirstLeftEndsNoDoubt() throws IOException {
+    write("etl", JUNK.formatted("k"));
+    run("publish", lines(ROW.formatted("JUNK")), "--stamp", cut(), "--wait");
+    assertThat(origin.run("revert", "--writer", "etl", "--since", "1h", "--wait").code()).isOne();
+    run("publish", lines(ROW.formatted("KNUJ")), "--stamp", cut(), "--wait");
+
+    run("revert", "--writer", "etl", "--since", "1h", "--over-builds", "--wait");
+
+    assertThat(run("get", "k").out()).contains("old");
+  }
+
+  @Test
   void anErasedKeyThatIsRightAgainIsNotNamed() throws IOException {
     write("privacy", "{'op': 'erase', 'key': 'k'}");
     write("etl", JUNK.formatted("k"));

@@ -33,9 +33,9 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
     return new RevertedInput(versions.history(), versions.holds(), versions.tenures());
   }
 
-  /** A build of changed rows is from a cut of the newest version, which has every revert. */
+  /** A build of changed rows is from a cut of the newest version, so only its offsets count. */
   void check(PublishRequest request) {
-    if (request.changedOnly() || request.forces(Guess.REVERTED)) {
+    if ((request.changedOnly() && request.offsets() == null) || request.forces(Guess.REVERTED)) {
       return;
     }
     List<Published> ancestry = history.ancestry(history.latest().map(Published::number).orElse(0L));
@@ -52,8 +52,11 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
       Reverted changes = VoidChanges.of(revert);
       // A job by offsets reads the same input night after night, and is asked only once.
       Predicate<Predicate<Basis>> answered =
-          alike -> offsets != null && laterByOffsets(revert, ancestry).anyMatch(alike);
-      if (request.at() > changes.after()
+          alike ->
+              offsets != null
+                  && laterByOffsets(revert, ancestry, request.changedOnly()).anyMatch(alike);
+      if (!request.changedOnly()
+          && request.at() > changes.after()
           && !inputs.stream().allMatch(input -> input.contains(revert))
           && !answered.test(earlier -> earlier.at() > changes.after())) {
         throw refusal(revert, "Build again from a new cut, or if the rows owe nothing to them add");
@@ -68,11 +71,13 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
     }
   }
 
-  private static Stream<Basis> laterByOffsets(Published revert, List<Published> ancestry) {
+  private static Stream<Basis> laterByOffsets(
+      Published revert, List<Published> ancestry, boolean changedOnly) {
     return ancestry.stream()
         .filter(build -> build.number() > revert.number())
         .flatMap(build -> Stream.ofNullable(build.terms().basis()))
-        .filter(basis -> basis.isWhole() && basis.offsets() != null);
+        .filter(basis ->
+            (changedOnly ? basis.isChangedOnly() : basis.isWhole()) && basis.offsets() != null);
   }
 
   /** An old build's offsets may be folded away, but not how far it had the whole log. */

@@ -196,6 +196,20 @@ class BuildAfterRevertTest extends ExpiringStory {
   }
 
   @Test
+  void soIsAnHourlyJobThatReadsThem() throws IOException {
+    long before = origin.log.head();
+    feed("feed", JUNK);
+    revert(new Reverted("topic", Set.of("feed"), before, origin.log.head(), false));
+    Stamp stamp = warehouse();
+    var request = TestOrigin.request(stamp, Set.of(), true, 0L, false);
+
+    assertThatThrownBy(() -> publish(Map.of("u", NO), request))
+        .hasMessageContaining("--force=reverted");
+    publish(Map.of("u", NO), request.forcing(Guess.REVERTED));
+    publish(Map.of("u", YES), request);
+  }
+
+  @Test
   void aRowThatAWarehouseJobLeavesToAnHourlyBuildStaysMended() throws IOException {
     Stamp stamp = warehouse();
     Reverted changes = spoil(Change.setTags("u", Map.of("other", "junk")));

@@ -306,7 +306,7 @@ final class PastModel {
                     old == null ? null : old.get(name), next == null ? null : next.get(name))
                 || pending.stream().anyMatch(one -> one.time > job.cut && one.op != Op.INCREMENT);
       }
-      if (speaks && pending.isEmpty()) {
+      if (speaks && pending.isEmpty() && (job == null || !doubted.contains(name))) {
         doubted.remove(name);
       } else if (speaks) {
         doubted.add(name);

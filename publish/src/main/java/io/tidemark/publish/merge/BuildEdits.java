@@ -47,6 +47,11 @@ public final class BuildEdits {
   private static final byte[] REMOVED = {'-'};
   private static final byte[] SET = {'+'};
 
+  /** In their place, for what a merge has named and its cut had already. */
+  private static final byte[] STILL_REMOVED = {'~'};
+
+  private static final byte[] STILL_SET = {'='};
+
   /** As the names that a whole row's entry removes, it says that there is no such row. */
   private static final byte[] ABSENT =
       new Tags.Builder().put(REMOVED, new byte[0]).build().encoded();
@@ -96,7 +101,19 @@ public final class BuildEdits {
   }
 
   static boolean isSet(Value recorded) {
-    return !isUnmarked(recorded) && recorded.bytes().get(0) == SET[0];
+    return !isUnmarked(recorded)
+        && (recorded.bytes().get(0) == SET[0] || recorded.bytes().get(0) == STILL_SET[0]);
+  }
+
+  /** Whether an entry has only what a merge named without changing it. */
+  static boolean onlyConfirms(EncodedRow entry) {
+    Collection<Value> marks = LaterBuilds.tags(entry).values();
+    return !marks.isEmpty()
+        && marks.stream()
+            .allMatch(mark ->
+                !isUnmarked(mark)
+                    && (mark.bytes().get(0) == STILL_SET[0]
+                        || mark.bytes().get(0) == STILL_REMOVED[0]));
   }
 
   /** The names in an entry that stand for all which begin so, as a merge replaced those. */
@@ -201,10 +218,13 @@ public final class BuildEdits {
   private static Tags.Builder mark(
       Tags.Builder marks, RowSource.@Nullable Named line, @Nullable EncodedRow built) {
     if (line != null) {
+      var differing = LaterBuilds.tags(EncodedRow.of(line.tags().key(), marks.build())).keySet();
       Map<ByteBuffer, Value> given = LaterBuilds.tags(built);
       for (TagCursor tag = line.tags().tags(); tag.next(); ) {
         Value value = given.get(ByteBuffer.wrap(tag.name()));
-        byte[] mark = value == null ? REMOVED : SET;
+        boolean differs = differing.contains(ByteBuffer.wrap(tag.name()));
+        byte[] mark =
+            value == null ? (differs ? REMOVED : STILL_REMOVED) : (differs ? SET : STILL_SET);
         marks.put(
             tag.name(),
             tag.valueLength() == 0 ? mark : new byte[] {mark[0], UploadBlock.PREFIX},

@@ -51,6 +51,7 @@ public final class LaterBuilds implements AutoCloseable {
     private final Set<ByteBuffer> names = new HashSet<>();
     private final Set<ByteBuffer> prefixes = new HashSet<>();
     private boolean whole;
+    private boolean changed;
     private long intactIn;
 
     /** By the last of them; null if its record does not say. */
@@ -139,7 +140,10 @@ public final class LaterBuilds implements AutoCloseable {
 
   /** {@code built} has the job's rows as it gave them. */
   Part read(int partition, Keys built, RollForward log) {
-    return new Part(edits(partition, log), built);
+    Map<EncodedRow, Edit> edits = edits(partition, log);
+    // A merge that changed nothing in a row does not keep the job from dropping it.
+    edits.entrySet().removeIf(row -> !row.getValue().changed && !built.contains(row.getKey()));
+    return new Part(edits, built);
   }
 
   /**
@@ -237,6 +241,7 @@ public final class LaterBuilds implements AutoCloseable {
             }
             Edit edit = edits.computeIfAbsent(key, _ -> new Edit());
             edit.whole |= whole;
+            edit.changed |= !BuildEdits.onlyConfirms(row);
             edit.names.addAll(names);
             Map<ByteBuffer, Value> recorded =
                 entry.kind() == RowChunk.Kind.TOMBSTONE ? null : tags(row);

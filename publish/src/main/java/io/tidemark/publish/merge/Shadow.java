@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A void change is <em>pending</em> at a version if it follows the tag's last valid overwrite,
  * and was not yet void there. A version that <em>speaks</em> for a tag gives it the stored value.
  * If a change was pending, that value may owe something to it, so the tag is <em>in doubt</em>
- * until a valid overwrite, or a version that speaks with nothing pending.
+ * until a valid overwrite, or a revert that overrides builds.
  */
 final class Shadow {
   /**
@@ -105,7 +105,9 @@ final class Shadow {
 
     /** Says whether the version speaks for it, and if so notes whether that leaves a doubt. */
     boolean hear(Version version, boolean changed, boolean edited) {
-      boolean pending = version.step.version() < pendingBelow;
+      // A revert leaves a tag that is in doubt as it is, so a later job may read that value.
+      boolean pending =
+          version.step.version() < pendingBelow || (doubted && version.step.reverted() == null);
       boolean speaks;
       if (version.isOfUnknownOrigin()) {
         pending = everVoid;

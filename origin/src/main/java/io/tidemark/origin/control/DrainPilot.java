@@ -46,9 +46,11 @@ final class DrainPilot implements Decider {
   private final ControlSettings settings;
   private final LongSupplier wallMillis;
   private final BooleanSupplier enabled;
+  private final Drained drained;
   private final Stopwatch unchanged = new Stopwatch();
 
-  DrainPilot(ControlSettings settings, LongSupplier wallMillis, BooleanSupplier enabled) {
+  DrainPilot(ControlSettings settings, LongSupplier wallMillis, BooleanSupplier enabled, Drained drained) {
+    this.drained = drained;
     this.settings = settings;
     this.wallMillis = wallMillis;
     this.enabled = enabled;
@@ -100,8 +102,13 @@ final class DrainPilot implements Decider {
     // The last strike halts the rollout, and no further host is to be lost to it.
     boolean mayHalt = rolling != null && rolling.terms().rollbackOf() == 0;
     boolean struckOut = mayHalt && strikes >= MAX_STRIKES;
-    if (lapsed.isEmpty() && !struckOut) {
-      held.addAll(grants(control, held, usualMillis, survey, now));
+    if (lapsed.isEmpty() && !struckOut && !asking(control, held, survey).isEmpty()) {
+      long usual = usualMillis;
+      held.addAll(
+          drained.grant(
+              before.serial(),
+              survey.nowNanos(),
+              elsewhere -> grants(control, held, elsewhere, usual, survey, now)));
     }
     if (!held.equals(before.held())) {
       return Optional.of(
@@ -154,13 +161,14 @@ final class DrainPilot implements Decider {
     return held.stream().map(Permit::host).collect(Collectors.toSet());
   }
 
+  /** A host that is away for another table has its place already. */
   private List<Permit> grants(
-      Control control, List<Permit> held, long usualMillis, Survey survey, long nowMillis) {
+      Control control, List<Permit> held, Set<String> elsewhere, long usualMillis, Survey survey, long nowMillis) {
     Set<String> holders = holders(held);
     var present = new HashMap<Pool, Integer>();
     var away = new HashMap<Pool, Integer>();
     for (Node host : control.roster().nodes(Role.SUBSCRIBER)) {
-      if (holders.contains(host.name())) {
+      if (holders.contains(host.name()) || elsewhere.contains(host.name())) {
         away.merge(Pool.of(host), 1, Integer::sum);
       } else if (survey.heard(host.name()) == null) {
         continue;
@@ -172,7 +180,7 @@ final class DrainPilot implements Decider {
     for (Node host : asking.keySet().stream().sorted(inTurn(control)).toList()) {
       Pool pool = Pool.of(host);
       int places = Math.max(1, (int) (present.getOrDefault(pool, 0) * percent(usualMillis) / 100));
-      if (away.merge(pool, 1, Integer::sum) <= places) {
+      if (elsewhere.contains(host.name()) || away.merge(pool, 1, Integer::sum) <= places) {
         granted.add(
             Permit.answering(
                 host.name(),

@@ -299,6 +299,7 @@ public final class NamedTables implements RaftGroup.Keeper {
               table.placed());
       Service service = host.serve(table, origin);
       origin.chores().failed().whenComplete((_, failure) -> failed.completeExceptionally(failure));
+      origin.drained().join(first.drained());
       origin.start(service.rollbacks, this::mayLead);
       inUse.add(table);
       running.put(table.name(), new Running(table, scope, origin, service));
@@ -311,6 +312,7 @@ public final class NamedTables implements RaftGroup.Keeper {
 
   private CompletableFuture<?> stop(Running open) {
     running.remove(open.table.name());
+    open.origin.drained().leave();
     if (!closed) {
       LOG.info("table {}: open -> dropped", open.table.name());
     }

@@ -15,6 +15,7 @@ import io.tidemark.origin.consensus.Consensus;
 import io.tidemark.origin.consensus.ConsensusOptions;
 import io.tidemark.origin.consensus.HighWater;
 import io.tidemark.origin.consensus.RaftGroup;
+import io.tidemark.origin.control.Drained;
 import io.tidemark.origin.control.Command;
 import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlSettings;
@@ -108,6 +109,7 @@ public final class Origin {
   private final Node self;
   private final SplittableRandom random;
   private final ControlState state = new ControlState();
+  private final Drained drained = new Drained(state);
   private final Chores chores;
   private final Bulk bulk;
   private final OriginFeed feed;
@@ -294,6 +296,10 @@ public final class Origin {
         : consensus.handOver(heirs::contains, "another has opened more tables");
   }
 
+  Drained drained() {
+    return drained;
+  }
+
   /** It hands the lead only to an origin that also passes this test. */
   void start(Rollbacks rollbacks, Predicate<String> mayLead) {
     loops.stream.loop().execute(this::listenToFeed);
@@ -315,7 +321,8 @@ public final class Origin {
             consensus::wallMillis,
             feed::positionAt,
             peers::anyHasWhole,
-            tables::anomalies);
+            tables::anomalies,
+            drained);
     tables.whenItHasServers(this::startServers);
     chores.repeat(OFTEN, "join the roster", this::enrol);
     chores.repeat(

@@ -14,8 +14,10 @@ import io.tidemark.core.Slice;
 import io.tidemark.origin.control.Story.Actor;
 import io.tidemark.server.status.StatusAssembler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +58,46 @@ class DrainTest {
     assertThat(away()).hasSize(4);
     assertThat(away().stream().map(host -> host.node.zone() + host.node.slice()))
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void twoTablesOfTheSameHostsShareTheirPlaces() {
+    List<Story> tables = List.of(new Story(4), new Story(4));
+    tables.getLast().drained.join(tables.getFirst().drained);
+    for (Story table : tables) {
+      story = table;
+      // Each table has other hosts that lack room.
+      prepare(ofSeconds(20));
+      int first = 2 * tables.indexOf(table);
+      List.of(first, first + 1).forEach(i -> table.actors.get("sub-" + i).drains = null);
+    }
+    List<Long> versions =
+        tables.stream().map(table -> table.publish(new Terms("", 0, false, true))).toList();
+
+    for (int second = 0; second < 200; second++) {
+      tables.forEach(table -> table.run(ofSeconds(1)));
+      assertThat(tables.stream().flatMap(table -> table.control().roster().permits().held().stream()))
+          .hasSizeLessThanOrEqualTo(1);
+    }
+    for (int i = 0; i < 2; i++) {
+      assertThat(tables.get(i).everServed(versions.get(i))).hasSize(4);
+    }
+  }
+
+  @Test
+  void aPermitThatIsOnlyProposedTakesItsPlaceToo() {
+    var other = new Drained(new ControlState());
+    other.join(story.drained);
+    other.grant(0, 0, _ -> List.of(new Permit("sub-1", 1, 1, 1, 0, 0, 0)));
+
+    var elsewhere = new ArrayList<Set<String>>();
+    for (long nanos : List.of(0L, ofMinutes(1).toNanos())) {
+      story.drained.grant(0, nanos, hosts -> {
+        elsewhere.add(hosts);
+        return List.of();
+      });
+    }
+    assertThat(elsewhere).containsExactly(Set.of("sub-1"), Set.of());
   }
 
   @Test

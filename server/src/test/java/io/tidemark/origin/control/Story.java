@@ -89,6 +89,7 @@ public final class Story implements Clock {
   }
 
   public final ControlState state = new ControlState();
+  final Drained drained = new Drained(state);
   public final Map<String, Actor> actors = new TreeMap<>();
   public FleetWatch watch = newWatch();
   public EpochHistory epochs = EpochHistory.NONE;
@@ -153,7 +154,7 @@ public final class Story implements Clock {
             _ -> true,
             _ -> OptionalLong.of(0),
             state::catalogHistory,
-            state::features);
+            state::features, drained);
   }
 
   public void apply(Command command) {

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.Listener;
@@ -41,6 +42,8 @@ class DrainedBidderTest {
           private void hear(String event) {
             Subscriber table = host.get();
             try (View view = table.view()) {
+              assertThatNoException()
+                  .isThrownBy(() -> table.awaitPosition(view.position(), Duration.ofSeconds(2)));
               heard.add(
                   "%s: ready %s and %s, version %d"
                       .formatted(event, table.isReady(), table.status().ready(), view.version()));

@@ -49,7 +49,7 @@ public final class View implements AutoCloseable {
    */
   View(TableView view, UnaryOperator<TableView> reopening, Clock clock, Reads reads) {
     this.reads = reads;
-    this.view = view;
+    this.view = view.unlessEmptied();
     this.reopening = reopening;
     this.clock = clock;
   }
@@ -146,7 +146,7 @@ public final class View implements AutoCloseable {
   /** Moves to the current state, whether it was open or closed. Its earlier rows expire. */
   public View reopen() {
     report();
-    view = reopening.apply(view);
+    view = reopening.apply(view).unlessEmptied();
     return this;
   }
 

@@ -167,6 +167,20 @@ public final class TableView implements AutoCloseable {
     }
   }
 
+  /** Closes it, and throws {@link NotReadyException}, if its state only stands for dropped rows. */
+  public TableView unlessEmptied() {
+    ViewState pinned = state();
+    try {
+      if (pinned.rows() == 0) {
+        var _ = pinned.index(Long.numberOfTrailingZeros(groups) * (Shards.COUNT / Long.SIZE));
+      }
+      return this;
+    } catch (DivergedException | NotReadyException _) {
+      close();
+      throw new NotReadyException("the table has dropped its rows, to load others in their place");
+    }
+  }
+
   public long version() {
     return state().version();
   }

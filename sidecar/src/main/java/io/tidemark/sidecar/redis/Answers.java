@@ -6,6 +6,7 @@ import io.tidemark.core.Health;
 import io.tidemark.core.TagCursor;
 import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.row.Deadlines;
+import io.tidemark.store.NotHeldException;
 import io.tidemark.store.NotReadyException;
 import io.tidemark.store.Row;
 import java.util.List;
@@ -296,7 +297,7 @@ final class Answers {
   /** In a transaction, the version, position and staleness are those of its other reads. */
   private String tableInfo() {
     Status status = notReady != null ? notReady : choice.table().status();
-    boolean ready = view != null || status.ready();
+    boolean ready = hasView();
     notReady = ready ? null : status;
     return String.join(
         "\r\n",
@@ -306,6 +307,16 @@ final class Answers {
         "staleness_ms:" + millis(ready ? view().staleness().millis() : Health.NONE),
         "log_staleness_ms:" + millis(ready ? logStalenessMillis(status.health()) : Health.NONE),
         "outdated:" + (status.health().outdated() ? 1 : 0));
+  }
+
+  /** A host that gives notice of a drain is not ready, and still has views. */
+  private boolean hasView() {
+    try {
+      view();
+      return true;
+    } catch (NotReadyException | NotHeldException _) {
+      return false;
+    }
   }
 
   /** The node's own figure holds only for a view that shows as much as the node did. */

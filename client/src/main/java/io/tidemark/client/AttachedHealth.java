@@ -25,6 +25,10 @@ record AttachedHealth(Health health, long rows) {
               .exceeds(ReplicaSettings.defaults().behindAfter());
       Health.State state = behind ? Health.State.BEHIND : Health.State.LIVE;
       String reason = behind ? "the agent has stopped, or is behind itself" : "";
+      if (table.isDraining()) {
+        state = Health.State.LOADING;
+        reason = "the agent is being drained";
+      }
       long millis = staleness.known() ? staleness.millis() : NONE;
       return new AttachedHealth(
           new Health(
@@ -49,7 +53,11 @@ record AttachedHealth(Health health, long rows) {
     }
   }
 
-  boolean isReady() {
+  boolean answersReads() {
     return health.version() != NONE;
+  }
+
+  boolean isReady() {
+    return answersReads() && health.state() != Health.State.LOADING;
   }
 }

@@ -95,6 +95,11 @@ final class AttachedSubscriber extends TableSubscriber {
     return status().ready();
   }
 
+  @Override
+  boolean answersReads() {
+    return AttachedHealth.of(table, null).answersReads();
+  }
+
   /** It cannot tell a dropped table from one that is yet to come. */
   @Override
   public boolean isDropped() {

@@ -19,6 +19,7 @@ import io.tidemark.replica.Predecessor;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.Subscription;
 import io.tidemark.store.AttachedTable;
+import io.tidemark.store.SharedTables;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
@@ -152,7 +153,7 @@ final class Incarnation {
 
   boolean isReady() {
     AttachedTable file = handedOver;
-    return !hidden && replica.ready() && (file == null || AttachedHealth.of(file, null).isReady());
+    return !hidden && replica.ready() && (file == null || AttachedHealth.of(file, null).answersReads());
   }
 
   /** From now on it is not ready. */
@@ -208,7 +209,7 @@ final class Incarnation {
     if (handedOver == null && isReady()) {
       handedLog = health().logId();
       try {
-        handedOver = new AttachedTable(file, SystemClock.INSTANCE);
+        handedOver = SharedTables.attach(table, file, SystemClock.INSTANCE);
       } catch (IOException _) {
         hide(); // The next life cannot use that file either.
       }

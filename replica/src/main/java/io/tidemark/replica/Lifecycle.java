@@ -54,11 +54,11 @@ final class Lifecycle {
     become(withRows(state.readers(), state.damage().without(shards)));
   }
 
-  /** The host is let in. */
+  /** The host is let in, unless its shared file cannot be shown. */
   void admitted() {
+    table.showToReaders();
     Readers readers = state.readers();
     become(withRows(new Readers(true, readers.inherited(), readers.warned()), state.damage()));
-    table.showToReaders();
   }
 
   /** A drain's notice begins, or the host is ready again. The table has its rows. */

@@ -106,6 +106,20 @@ public final class AttachedTable implements AutoCloseable {
     return current == null ? Table.UNKNOWN : current.logFreshAsOfNanos();
   }
 
+  /** Whether the writer has given notice that it will drop its rows, and has yet to recover. */
+  public boolean isDraining() {
+    FileSource current = source;
+    return current != null && current.isDraining();
+  }
+
+  /** Reads this open file, which has lost its name, until another is at the path. */
+  synchronized void startWith(int descriptor) throws IOException {
+    var first = new FileSource(descriptor, FileLabel.read(descriptor, path), clock, viewClock);
+    letGo();
+    drops = first.drops();
+    source = first;
+  }
+
   /** Moves to the file at the path now, if that is another. */
   public synchronized void check() {
     checkedNanos = clock.nanos();

@@ -96,6 +96,14 @@ final class FileSource implements ViewSource {
             millis * 1_000_000 + TimeNamespace.OFFSET_NANOS, state.times().wallLeadMillis(), clock);
   }
 
+  /** See {@link AttachedTable#isDraining}. */
+  boolean isDraining() {
+    long millis = FileLayout.load(file.origin + FileLayout.DRAINING_UNTIL);
+    return millis != FileLayout.DAMAGED
+        && millis != 0
+        && clock.nanos() < millis * 1_000_000 + TimeNamespace.OFFSET_NANOS;
+  }
+
   /** The newest state, unless it is damaged. */
   @Nullable FileState soundState() {
     try {

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -103,6 +104,35 @@ public final class SharedTables {
         owned.countDrop();
       }
     }
+  }
+
+  /**
+   * Has the attached readers of a table that is loaded send their traffic elsewhere, until this
+   * time; {@link Table#UNKNOWN} ends that. For the writer only.
+   */
+  public static void warnReaders(Table table, long untilNanos) {
+    if (table.engine().sharing != null && table.loaded()) {
+      table.engine().shared().drainingUntil(untilNanos);
+    }
+  }
+
+  /**
+   * Attaches to the file of a table whose writer has stopped. If that was deleted, it is read all
+   * the same, unless the next file needs its room.
+   */
+  public static AttachedTable attach(Table table, Path path, Clock clock) throws IOException {
+    var attached = new AttachedTable(path, clock);
+    Sharing sharing = table.engine().sharing;
+    if (sharing != null && table.loaded() && !Files.exists(path)) {
+      Path folder = path.toAbsolutePath();
+      while (!Files.exists(folder)) {
+        folder = Objects.requireNonNull(folder.getParent());
+      }
+      if (Files.getFileStore(folder).getUsableSpace() > sharing.file.bytes() / 4 * 5) {
+        attached.startWith(sharing.file.duplicate());
+      }
+    }
+    return attached;
   }
 
   private static Table owning(SharedPath owned, Table table) {

@@ -168,8 +168,16 @@ final class Sharing {
   }
 
   void logFreshAsOf(long nanos) {
+    storeTime(FileLayout.LOG_FRESH, nanos);
+  }
+
+  void drainingUntil(long nanos) {
+    storeTime(FileLayout.DRAINING_UNTIL, nanos);
+  }
+
+  private void storeTime(int offset, long nanos) {
     long millis = nanos == Table.UNKNOWN ? 0 : (nanos - TimeNamespace.OFFSET_NANOS) / 1_000_000;
-    FileLayout.store(file.origin + FileLayout.LOG_FRESH, Math.max(0, millis));
+    FileLayout.store(file.origin + offset, Math.max(0, millis));
   }
 
   void describeLog(UUID logId, long highestVersion) {

@@ -211,6 +211,39 @@ class SharedRoomTest {
   }
 
   @Test
+  void aWritersOwnReadersGoOnWithItsDeletedFile() throws IOException {
+    Table table = show("a", keeping(0));
+    long version = table.version();
+    Files.delete(folder.resolve("a"));
+    try (var reader = SharedTables.attach(table, folder.resolve("a"), clock)) {
+      table.close();
+      reader.check();
+      assertThat(reader.open(null).version()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void droppedRowsDoNotPassForAnEmptyTable() throws IOException {
+    Table table = show("a", keeping(0));
+    var all = new BitSet();
+    all.set(0, Shards.COUNT);
+    try (var reader = new AttachedTable(folder.resolve("a"), clock)) {
+      table.distrust(all);
+      Stage nothing = table.stage(table.version(), table.position());
+      nothing.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
+      nothing.switchOver();
+      for (TableView view : List.of(reader.open(null), table.newView().open())) {
+        assertThatThrownBy(view::unlessEmptied).isInstanceOf(NotReadyException.class);
+        assertThat(view.isOpen()).isFalse();
+      }
+
+      table.distrust(new BitSet());
+      assertThat(reader.open(null).unlessEmptied().rows()).isZero();
+      assertThat(table.newView().open().unlessEmptied().rows()).isZero();
+    }
+  }
+
+  @Test
   void readersAreToldThatDroppedRowsAreNotReadyAndThatDistrustedOnesAreDamaged()
       throws IOException {
     Table table = show("a", keeping(0));

@@ -26,6 +26,7 @@ public final class FileLayout {
   public static final int NAMES_ERA = 264;
   public static final int NAMES_STAMP = 272;
   public static final int LOG_FRESH = 320;
+  public static final int DRAINING_UNTIL = 328;
 
   public static final int DIRECTORY_COUNT = 8;
   public static final int SLABS = 1 << 20;

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public final class MappedFile implements AutoCloseable {
   private static final int SEEK_END = 2;
+  private static final int F_DUPFD_CLOEXEC = 1030;
   private static final ConcurrentSkipListMap<Long, MappedFile> BY_ORIGIN =
       new ConcurrentSkipListMap<>();
 
@@ -60,6 +61,11 @@ public final class MappedFile implements AutoCloseable {
     if (file != null) {
       file.getValue().catchUp();
     }
+  }
+
+  /** Another descriptor of the file, which the caller must close. */
+  public int duplicate() throws IOException {
+    return (int) FileCalls.call("fcntl", descriptor, F_DUPFD_CLOEXEC, 0);
   }
 
   /** How much of it is mapped. */

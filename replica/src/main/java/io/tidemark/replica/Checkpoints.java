@@ -46,6 +46,9 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints implements Keeper {
   private static final Logger log = LoggerFactory.getLogger(Checkpoints.class);
 
+  private static final String NO_ROOM =
+      "giving up the checkpoint before the next is whole, as the disk has no room for both";
+
   /** What it is doing with the disk. Only from {@code IDLE} does it start anything. */
   private enum Activity {
     READING,
@@ -85,6 +88,10 @@ final class Checkpoints implements Keeper {
   /** What was last fetched, unless it has become the checkpoint. */
   private List<ChunkId> unkept = List.of();
 
+  /** A download that the disk has room for only while no checkpoint is written beside it. */
+  private List<ChunkId> yieldedTo = List.of();
+
+  private long neededLogAfter = Long.MAX_VALUE;
   private volatile Activity activity = Activity.READING;
   private Checkpoint checkpoint = new Checkpoint.None();
   private @Nullable FormerCheckpoint former;
@@ -252,7 +259,21 @@ final class Checkpoints implements Keeper {
     if (idle() && problem.isEmpty()) {
       schedule.outdatedNow();
     }
-    return !idle() || (problem.isEmpty() && !parts.state().diverged() && !mustStay());
+    return !idle()
+        || (problem.isEmpty() && yieldedTo.isEmpty() && !parts.state().diverged() && !mustStay());
+  }
+
+  @Override
+  public void makeRoomFor(Step step) {
+    if (idle() && isReplaceable()) {
+      yieldedTo = step.manifests();
+      afterFailure();
+    }
+  }
+
+  @Override
+  public void alsoKeepLogAfter(long position) {
+    neededLogAfter = position;
   }
 
   @Override
@@ -273,6 +294,7 @@ final class Checkpoints implements Keeper {
   public void switched(Step step, Staging.Switched end) {
     Fetch fetch = lastFetch;
     strandedAt = Health.NONE;
+    yieldedTo = List.of();
     long bytesAt = parts.served().appliedBytes() - end.logBytes();
     if (step.kind() == Step.Kind.CHECKPOINT) {
       schedule.settle();
@@ -405,7 +427,7 @@ final class Checkpoints implements Keeper {
       activity = Activity.GIVING_WAY;
     }
     if (!isWriting() && lastFetch.stored.isDone()) {
-      frugal = false;
+      frugal = room.isCrowded();
     } else if (room.runsShort(writtenBytes + lastFetch.arrivedBytes.getAsLong())) {
       makeRoom();
     }
@@ -433,18 +455,37 @@ final class Checkpoints implements Keeper {
   private void makeRoom() {
     frugal = true;
     former = null;
-    if (isWriting()
-        && checkpoint instanceof Placed
-        && parts.recentTick() != null
-        && parts.served().moving()
-        && !parts.served().foreign()
-        && !parts.state().readers().warned()) {
-      log.info(
-          "giving up the checkpoint before the next is whole, as the disk has no room for both");
+    if (isWriting() && checkpoint instanceof Placed && isReplaceable()) {
+      log.info(NO_ROOM);
       checkpoint = new Checkpoint.None();
+      // A restart could not take the steps since.
+      lastServed.checkpointed(Objects.requireNonNull(parts.served().logId()), Long.MAX_VALUE);
       activity = Activity.WRITING;
     }
     retain();
+  }
+
+  /** The log goes at each failure, and all else once that has not helped a disk that is small. */
+  private void afterFailure() {
+    room.failed();
+    if (room.isCrowded()) {
+      frugal = true;
+      former = null;
+    }
+    if (room.staysCrowded() && isReplaceable()) {
+      log.info(NO_ROOM);
+      giveUp(Objects.requireNonNull(parts.feed().catalog()));
+      unkept = yieldedTo;
+    }
+    keepLogAfter.accept(table.position());
+    retain();
+  }
+
+  private boolean isReplaceable() {
+    return parts.recentTick() != null
+        && parts.served().moving()
+        && !parts.served().foreign()
+        && !parts.state().readers().warned();
   }
 
   private void write() {
@@ -494,7 +535,11 @@ final class Checkpoints implements Keeper {
     if (catalog == null || !catalog.logId().equals(parts.served().logId())) {
       return;
     }
-    if (checkpoint.position() < catalog.logAfter() && hasDroppedUndoneRows(catalog)) {
+    if (!catalog.manifests().containsAll(yieldedTo)) {
+      yieldedTo = List.of();
+    }
+    if (checkpoint.position() < catalog.logAfter()
+        && (hasDroppedUndoneRows(catalog) || outlastsAnErasure(catalog))) {
       giveUp(catalog);
     }
     if (!(checkpoint instanceof Placed placed)) {
@@ -517,7 +562,18 @@ final class Checkpoints implements Keeper {
         && catalog.state(table.version()).undone();
   }
 
+  /** Whether the disk has rows whose erasure is due, and no checkpoint is coming to replace them. */
+  private boolean outlastsAnErasure(Catalog catalog) {
+    long erasedThrough = catalog.policy().erasedThrough();
+    boolean holdsThem =
+        checkpoint instanceof Placed
+            ? checkpoint.position() < erasedThrough
+            : checkpoint instanceof Checkpoint.None && erasedThrough > 0 && catalog.logAfter() != seenLogAfter;
+    return holdsThem && !(problem.isEmpty() && yieldedTo.isEmpty()) && isReplaceable();
+  }
+
   private void giveUp(Catalog catalog) {
+    seenLogAfter = catalog.logAfter();
     if (checkpoint instanceof OnDisk) {
       checkpoint = new Checkpoint.None();
       var _ = dropAfter(CompletableFuture.completedFuture(null));
@@ -529,6 +585,7 @@ final class Checkpoints implements Keeper {
   private boolean due() {
     if (parts.state().diverged()
         || table.position() == strandedAt
+        || !yieldedTo.isEmpty()
         || !schedule.mayStart()
         || mustStay()) {
       return false;
@@ -553,21 +610,18 @@ final class Checkpoints implements Keeper {
 
   /** No log leads on from such a table, and it holds the rows that were erased since. */
   @Override
-  public void stranded(Catalog catalog) {
-    if (idle()
-        && !parts.served().foreign()
-        && catalog.logId().equals(parts.served().logId())
-        && table.position() < catalog.logAfter()) {
+  public boolean stranded(Catalog catalog) {
+    boolean stranded =
+        idle()
+            && !parts.served().foreign()
+            && catalog.logId().equals(parts.served().logId())
+            && table.position() < catalog.logAfter();
+    if (stranded) {
       strandedAt = table.position();
       former = null;
       giveUp(catalog);
-      if (table.position() < catalog.policy().erasedThrough() && !parts.state().emptied()) {
-        log.warn(
-            "dropping the rows at position {}: the memory cap keeps them from an erasure that is due",
-            table.position());
-        Room.dropRows(parts);
-      }
     }
+    return stranded;
   }
 
   /** Makes these links the checkpoint once they are durable. */
@@ -603,7 +657,7 @@ final class Checkpoints implements Keeper {
               } else if (!gaveWay) {
                 problem = "could not write a checkpoint: " + Failures.describe(error);
                 schedule.outdated();
-                keepLogAfter.accept(table.position());
+                afterFailure();
               }
               parts.env().workers().execute(finished);
             },
@@ -614,6 +668,7 @@ final class Checkpoints implements Keeper {
     checkpoint = new Placed(saved.step(), saved.version(), saved.position(), bytesAt);
     unkept = unkept.equals(saved.step().manifests()) ? List.of() : unkept;
     problem = "";
+    room.succeeded();
     gap.review(saved.position());
     lastServed.checkpointed(Objects.requireNonNull(saved.logId()), saved.version());
     retain();
@@ -632,7 +687,9 @@ final class Checkpoints implements Keeper {
         Stream.concat(coming, lastServed.steps().stream().map(Step::transfer))
             .mapToLong(Catalog.Transfer::position)
             .reduce(
-                former == null ? checkpointAt : Math.min(checkpointAt, former.logAfter()),
+                Math.min(
+                    Math.min(checkpointAt, neededLogAfter),
+                    former == null ? Long.MAX_VALUE : former.logAfter()),
                 Math::min));
   }
 

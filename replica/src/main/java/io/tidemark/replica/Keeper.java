@@ -55,6 +55,12 @@ interface Keeper {
 
   default void fetching(ChainDownload download) {}
 
+  /** The disk has failed to take a step that can be loaded only from there. */
+  default void makeRoomFor(Step step) {}
+
+  /** Keeps the log after this position too; {@link Long#MAX_VALUE} ends that. */
+  default void alsoKeepLogAfter(long position) {}
+
   /** Whether a step's chunks must still be on the disk at its switch. */
   default boolean keepsDownloads() {
     return true;
@@ -71,8 +77,13 @@ interface Keeper {
   /** Called as often while the table has no room for the log that keeps coming. */
   default void stuck() {}
 
-  /** Called as often while neither the log nor a snapshot fits. */
-  default void stranded(Catalog catalog) {}
+  /**
+   * Called as often while neither the log nor a snapshot fits. Tells whether the disk has given up
+   * the table, as no log leads on from it.
+   */
+  default boolean stranded(Catalog catalog) {
+    return false;
+  }
 
   /** What is wrong with the disk; empty if nothing is. */
   default List<Problem> problems() {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings back a table that was dropped for a snapshot which then was vetoed, unsound or halted, or
- * did not fit, and keeps the host from dropping it for the same again and again.
+ * did not fit, or lacks its log, and keeps the host from dropping it for the same again and again.
+ * The table comes from the disk if that has it, and otherwise from other nodes.
  */
 final class FallbackCheckpoint {
   /** Whether the disk could bring the table back. */
@@ -22,13 +23,20 @@ final class FallbackCheckpoint {
     CLOSED
   }
 
+  /** Where the dropped table is to come from. Each leads to the next once it has failed. */
+  private enum Source {
+    DISK,
+    NETWORK,
+    NONE
+  }
+
   /** A snapshot that should have fitted gets another try after this, and twice that, and so on. */
   private static final Duration FIRST_PAUSE = Duration.ofMinutes(2);
 
   private final ReplicaParts parts;
   private final Table table;
   private final Keeper keeper;
-  private boolean due;
+  private Source source = Source.NONE;
   private @Nullable Step taken;
   private List<ChunkId> overflowed = List.of();
   private long overflowedAtNanos;
@@ -44,6 +52,17 @@ final class FallbackCheckpoint {
     this.parts = parts;
     this.table = parts.table();
     this.keeper = keeper;
+  }
+
+  Keeper keeper() {
+    return keeper;
+  }
+
+  /** Whether the origins offer the table's version. */
+  boolean isOffered() {
+    Catalog catalog = parts.feed().catalog();
+    return catalog != null
+        && catalog.version(table.version()).map(Catalog.Version::chain).isPresent();
   }
 
   /** Has a checkpoint written if there is none that would do. */
@@ -79,10 +98,21 @@ final class FallbackCheckpoint {
         && (roomier || Footprint.memoryBytes(snapshot) < tooLargeBytes);
   }
 
-  /** The step that restores the dropped table; null if none is due. */
-  @Nullable Step step() {
-    VersionChain kept = due ? checkpoint() : null;
-    taken = kept == null ? null : stepTo(kept).committedIn(parts.served().commit());
+  /**
+   * The step that restores the dropped table; null if none is due.
+   *
+   * @param offered the snapshot of its version that other nodes should have, if any
+   */
+  @Nullable Step step(@Nullable Step offered) {
+    VersionChain kept = source == Source.DISK ? checkpoint() : null;
+    if (kept == null && isDue()) {
+      source = offered == null ? Source.NONE : Source.NETWORK;
+    }
+    if (kept != null) {
+      taken = stepTo(kept).committedIn(parts.served().commit());
+    } else {
+      taken = isDue() ? offered : null;
+    }
     return taken;
   }
 
@@ -94,36 +124,55 @@ final class FallbackCheckpoint {
   }
 
   boolean isDue() {
-    return due;
+    return source != Source.NONE;
   }
 
-  /** Whether this step restores the table. No other node need have its chunks. */
+  /** Whether this step restores the table from the disk. No other node need have its chunks. */
   boolean is(Step step) {
-    return due && step.equals(taken);
+    return source == Source.DISK && step.equals(taken);
   }
 
   /** The version that is being loaded may no longer be served. */
   void calledOff() {
-    due |= parts.state().emptied() && parts.state().readers().warned();
+    if (!isDue() && parts.state().emptied() && parts.state().readers().warned()) {
+      source = Source.DISK;
+    }
   }
 
+  /** An emptied table gets nothing more of this step. Tells whether another is to be tried. */
+  boolean stalled(Step step) {
+    Source before = source;
+    if (isDue() && step.equals(taken)) {
+      source = source == Source.NETWORK ? Source.NONE : source;
+    } else if (parts.state().readers().warned()
+        && parts.recentTick() == null
+        && keeper.checkpointOfTable() != null) {
+      source = Source.DISK;
+    }
+    return source != before;
+  }
+
+
   void ended(Staging staging, Staging.End end) {
-    if (end instanceof Staging.Switched || staging.step().equals(taken)) {
-      due = false;
+    if (end instanceof Staging.Switched) {
+      source = Source.NONE;
+    } else if (staging.step().equals(taken)) {
+      boolean lost = source == Source.DISK && end instanceof Staging.Failed;
+      source = lost ? Source.NETWORK : Source.NONE;
     } else if (parts.state().emptied()
         && (end instanceof Staging.Vetoed || end instanceof Staging.Unsound)) {
-      due = true;
+      source = Source.DISK;
     } else if (parts.state().emptied()
-        && end instanceof Staging.Cramped
+        && (end instanceof Staging.Cramped || end instanceof Staging.Mismatched)
         && staging.step().whole()) {
-      due = true;
+      source = Source.DISK;
       pauseNanos =
           staging.step().manifests().equals(overflowed) ? 2 * pauseNanos : FIRST_PAUSE.toNanos();
       overflowed = staging.step().manifests();
       overflowedAtNanos = parts.env().clock().nanos();
       triedCapBytes = table.memoryCapBytes();
       Manifest snapshot = staging.download().forecast();
-      if (!table.hasRoomInstead(snapshot)) {
+      if (end instanceof Staging.Cramped && !table.hasRoomInstead(snapshot)) {
         tooLargeBytes = Math.min(tooLargeBytes, Footprint.memoryBytes(snapshot));
       }
     }

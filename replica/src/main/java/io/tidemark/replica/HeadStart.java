@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * which it would drop. The host serves nothing until its wave comes.
  *
  * <p>Nobody knows when that will be. So it waits for about as long as the live version would take
- * to load, and then loads that after all, as it does at once if the rollout is held or paused.
+ * to load, and then loads that after all. So it does at once if the rollout is held or paused, or
+ * the rewrite stops coming.
  */
 final class HeadStart {
   private final ReplicaParts parts;
@@ -62,6 +63,11 @@ final class HeadStart {
     // A build that does harm as it is staged must meet the canaries first.
     boolean tried = rollout.share() > 0 || rollout.stagingPercent() > 0;
     return new Needs.Need(step, tried ? Needs.Reach.STAGE : Needs.Reach.DOWNLOAD);
+  }
+
+  /** This version gets no further head start. */
+  void abandon(long stalled) {
+    abandoned = Math.max(abandoned, stalled);
   }
 
   /** Whether no earlier version is of any use on the way to this one. */

@@ -49,6 +49,11 @@ final class Needs {
     this.headStart = new HeadStart(parts, admission);
   }
 
+  /** See {@link HeadStart#abandon}. */
+  void abandonHeadStart(long version) {
+    headStart.abandon(version);
+  }
+
   /** After a restart, no route is chosen before it is known what is on the disk already. */
   boolean knowsTheDisk(Catalog catalog, Target target) {
     return !table.loaded() || leftovers.lookFor(target.offered(catalog));
@@ -60,7 +65,7 @@ final class Needs {
    * @param staging the step that is being carried out already, if any
    */
   @Nullable Need next(Catalog catalog, Target target, @Nullable Staging staging) {
-    Step back = parts.served().foreign() ? fallback.step() : null;
+    Step back = parts.served().foreign() ? fallback.step(null) : null;
     if (back != null) {
       return new Need(back, Reach.SWITCH);
     }
@@ -154,7 +159,7 @@ final class Needs {
           : null;
     }
     if (parts.state().diverged()) {
-      Step back = ifAdmitted(catalog, fallback.step());
+      Step back = ifAdmitted(catalog, fallback.step(wayBack(catalog)));
       back = back != null ? back : deltaOfOverlap(catalog);
       return back != null ? back : repair(catalog, routes, version);
     }
@@ -171,6 +176,21 @@ final class Needs {
     Step cheapest = route(routes, version);
     boolean cannotWait = !admission.admitsTable() || delaysStart(cheapest);
     return cannotWait && parts.feed().nothingFresherInReach() ? routes.snapshot(version) : cheapest;
+  }
+
+  /** No host downloads a version that was undone. */
+  private @Nullable Step wayBack(Catalog catalog) {
+    return catalog.state(table.version()).undone()
+        ? null
+        : offeredOwn(catalog).filter(own -> outcomes.usable(own.links())).findFirst().orElse(null);
+  }
+
+  /** The snapshots of the table's version that it has heard of, and that the log leads on from. */
+  private Stream<Step> offeredOwn(Catalog catalog) {
+    return Stream.concat(Stream.ofNullable(lastOwn), Stream.ofNullable(lastServed.offered()))
+        .filter(own ->
+            own.version() == table.version() && own.commit().equals(parts.served().commit()))
+        .filter(own -> own.transfer().position() >= catalog.logAfter());
   }
 
   /** What is kept of another slice goes on to the version that was served, before it is widened. */
@@ -225,12 +245,7 @@ final class Needs {
     VersionChain kept =
         Stream.concat(
                 Stream.ofNullable(keeper.checkpointOf(table.version())),
-                Stream.concat(Stream.ofNullable(lastOwn), Stream.ofNullable(lastServed.offered()))
-                    .filter(own ->
-                        own.version() == table.version()
-                            && own.commit().equals(parts.served().commit()))
-                    .filter(own -> own.transfer().position() >= catalog.logAfter())
-                    .map(Step::asChain))
+                offeredOwn(catalog).map(Step::asChain))
             .filter(chain -> outcomes.usable(chain.links()))
             .findFirst()
             .orElse(null);

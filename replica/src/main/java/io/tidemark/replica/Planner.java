@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class Planner {
   private static final Logger log = LoggerFactory.getLogger(Planner.class);
 
-  /** How long a transfer that the catalog has replaced may make no progress. */
+  /** How long a transfer may make no progress, if there is another to turn to. */
   private static final Duration STALL = Duration.ofSeconds(15);
 
   /** What cannot change without a new plan. Prices and stalls can wait for {@link #reconsider}. */
@@ -198,6 +198,9 @@ final class Planner {
     if (staging != null && !admission.admits(catalog, staging.step())) {
       fallback.calledOff();
     }
+    if (staging != null) {
+      turnIfStalled(staging);
+    }
     Needs.Need need = salvage.amend(needs.next(catalog, target, staging), catalog, staging);
     if (staging != null && (need == null || !suits(staging, need, catalog))) {
       log.info(
@@ -212,6 +215,20 @@ final class Planner {
       return;
     }
     (staging == null ? start(need.step()) : staging).allow(need.reach());
+  }
+
+  /** A host that has no rows does not wait for one table if it can have another. */
+  private void turnIfStalled(Staging current) {
+    TableState state = parts.state();
+    if (!table.loaded() && !current.released() && standsStill(current)) {
+      needs.abandonHeadStart(current.step().version());
+    } else if ((state.readers().warned() || state.emptied())
+        && standsStill(current)
+        && state.emptied()
+        && fallback.stalled(current.step())) {
+      log.info("dropped {}: no source gives the rest", current.step().describe());
+      close();
+    }
   }
 
   /** Work under way is kept while it leads somewhere, or a moving catalog would starve it. */
@@ -260,13 +277,17 @@ final class Planner {
   }
 
   private boolean stalled(Staging current) {
+    return standsStill(current) || progress == 0;
+  }
+
+  private boolean standsStill(Staging current) {
     long now = parts.env().clock().nanos();
     double done = current.download().progress() + current.chunksStaged() + current.replayedBytes();
     if (done > progress || !current.needsSources()) {
       progress = done;
       progressAtNanos = now;
     }
-    return done == 0 || now - progressAtNanos > STALL.toNanos();
+    return now - progressAtNanos > STALL.toNanos();
   }
 
   private Staging start(Step step) {

@@ -54,7 +54,7 @@ final class Reasons {
     Served served = parts.served();
     Table table = parts.table();
     if (parts.state().emptied()) {
-      return parts.state().readers().warned()
+      return parts.state().readers().warned() && planner.drain().request() != 0
           ? ""
           : "it has dropped its table, as the next fits under its memory cap only in its place";
     }

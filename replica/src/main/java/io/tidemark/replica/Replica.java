@@ -359,8 +359,13 @@ public final class Replica {
         keeper.stuck();
       }
       Catalog catalog = parts.feed().catalog();
-      if (catalog != null && table.loaded() && planner.isStranded(catalog, target)) {
-        keeper.stranded(catalog);
+      if (catalog != null
+          && table.loaded()
+          && planner.isStranded(catalog, target)
+          && keeper.stranded(catalog)
+          && table.position() < catalog.policy().erasedThrough()
+          && !parts.state().emptied()) {
+        planner.drain().erase();
       }
       tidy();
       planner.reconsider();

@@ -2,8 +2,6 @@ package io.tidemark.replica;
 
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Groups;
-import io.tidemark.core.RowChunk;
-import io.tidemark.core.Shards;
 import io.tidemark.core.digest.ShardDigests;
 import io.tidemark.core.version.Footprint;
 import io.tidemark.core.version.Manifest;
@@ -19,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * Finds room for one snapshot: beside the table if it fits there, and otherwise in its place.
  *
  * <p>The served rows are then dropped after a {@link Drain}, and reads are refused until it is
- * loaded. A host with a review goes that way only if its table can never catch up: it has filled
+ * loaded. They stay until the disk has the snapshot and its log. A host with a review goes that way only if its table can never catch up: it has filled
  * the memory cap, has lost its log, or has rotted whole. If the host may yet veto the snapshot, is
  * its canary, or it may not fit, the rows are dropped only once there is a {@link
  * FallbackCheckpoint}.
@@ -42,6 +40,13 @@ final class Room {
     NO_WAY_BACK
   }
 
+  /** From where the dropped table must be sure to come back. */
+  private enum WayBack {
+    NOT_NEEDED,
+    DISK_OR_ORIGINS,
+    DISK
+  }
+
   private final ReplicaParts parts;
   private final Table table;
   private final Step step;
@@ -52,6 +57,7 @@ final class Room {
   private final Growth growth = new Growth();
   private @Nullable CompletableFuture<Void> settled;
   private @Nullable CompletableFuture<ShardDigests> atHead;
+  private @Nullable LogAhead logAhead;
   private long stuckAt;
   private boolean stored;
   private boolean holding;
@@ -106,7 +112,8 @@ final class Room {
     }
     boolean worthTrying = fallback.worthTrying(step.manifests(), manifest);
     if (due && hasLostItsLog() && (!serving || worthTrying)) {
-      return failedBeside ? drainAndEmpty(false, serving && mayFail(manifest)) : Answer.GO;
+      WayBack back = serving && mayFail(manifest) ? WayBack.DISK : WayBack.NOT_NEEDED;
+      return failedBeside ? drainAndEmpty(false, back) : Answer.GO;
     }
     boolean full = parts.served().block() == Served.Block.MEMORY_FULL;
     boolean givesWay =
@@ -130,9 +137,14 @@ final class Room {
     }
     boolean replays = serving && step.transfer().position() < table.position();
     Answer fits = replays ? fitsAtHead() : Answer.GO;
-    return fits != Answer.GO
-        ? fits
-        : drainAndEmpty(givesWay, mayFail(manifest) ? serving || !full : isCanary());
+    return fits != Answer.GO ? fits : drainAndEmpty(givesWay, wayBack(manifest, serving || !full));
+  }
+
+  private WayBack wayBack(Manifest manifest, boolean worthKeeping) {
+    if (mayFail(manifest)) {
+      return worthKeeping ? WayBack.DISK : WayBack.NOT_NEEDED;
+    }
+    return isCanary() ? WayBack.DISK_OR_ORIGINS : WayBack.NOT_NEEDED;
   }
 
   /** A host that may veto the table keeps its rows, as for any refresh. */
@@ -141,7 +153,7 @@ final class Room {
             && outcomes.failedBeside(step)
             && !parts.observer().reviews()
             && fallback.worthTrying(step.manifests(), manifest)
-        ? drainAndEmpty(true, !table.hasRoomInstead(manifest))
+        ? drainAndEmpty(true, table.hasRoomInstead(manifest) ? WayBack.NOT_NEEDED : WayBack.DISK)
         : Answer.GO;
   }
 
@@ -182,10 +194,14 @@ final class Room {
     return Answer.GO;
   }
 
-  /** Is told of a stage that is loading. Tells whether the rest is sure not to fit. */
+  /**
+   * Is told of a stage that is loading. Tells whether the rest is sure not to fit. Scans give up
+   * what they keep only once the cap is reached, so beside one only the whole try is sure.
+   */
   boolean willOverflow(int chunksStaged) {
     parts.budget().account().renewTurn(this, parts.env().clock().nanos());
     return triedChunks > 0
+        && !table.isScanned()
         && growth.willPass(
             table.memoryCapBytes(), table.memoryBytes(), (double) chunksStaged / triedChunks);
   }
@@ -216,20 +232,27 @@ final class Room {
   void close() {
     parts.budget().account().endTurn(this);
     drain.end();
+    fallback.keeper().alsoKeepLogAfter(Long.MAX_VALUE);
     if (holding) {
       holding = false;
       parts.served().holdAt(Long.MAX_VALUE);
     }
   }
 
-  /** Nobody will read these rows. They need only show whether the origins have the disk's log. */
+  /**
+   * The host will not start on these rows, which need only show whether the origins have the disk's
+   * log. Attached readers may have them still.
+   */
   private Answer inPlaceOfUnservable(Manifest manifest, boolean failedBeside) {
     if (!failedBeside && table.hasRoomBeside(manifest)) {
       return Answer.GO;
     }
-    if (!parts.served().replayingOwnLog()) {
-      empty();
+    if (parts.served().replayingOwnLog()) {
+      return Answer.WAIT;
+    } else if (parts.state().hasReaders()) {
+      return drainAndEmpty(parts.served().moving(), WayBack.NOT_NEEDED);
     }
+    empty();
     return Answer.WAIT;
   }
 
@@ -255,7 +278,8 @@ final class Room {
    * @param refreshes whether the table could go on as it is. If not, one that has applied changes
    *     meanwhile gets another wait
    */
-  private Answer drainAndEmpty(boolean refreshes, boolean needsWayBack) {
+  private Answer drainAndEmpty(boolean refreshes, WayBack wayBack) {
+    boolean needsWayBack = wayBack != WayBack.NOT_NEEDED;
     if (settled == null || (settled.isDone() && !refreshes && table.position() != stuckAt)) {
       settled = settle();
     }
@@ -264,11 +288,22 @@ final class Room {
     if (!settled.isDone()) {
       return Answer.WAIT;
     }
+    if (back == FallbackCheckpoint.State.CLOSED
+        && wayBack == WayBack.DISK_OR_ORIGINS
+        && fallback.isOffered()) {
+      back = FallbackCheckpoint.State.OPEN;
+    }
+    if (!stored && wayBack != WayBack.DISK && refreshes) {
+      fallback.keeper().makeRoomFor(step);
+    }
     // A disk that has failed to take the snapshot may not give the checkpoint back either.
     boolean moving = parts.served().moving();
     if (back == FallbackCheckpoint.State.CLOSED
         || (!stored && (needsWayBack || (refreshes && moving)))) {
       return Answer.NO_WAY_BACK;
+    }
+    if (!hasItsLog()) {
+      return Answer.WAIT;
     }
     // A checkpoint that starts meanwhile only delays the drop, or a busy host would never get
     // there.
@@ -278,6 +313,18 @@ final class Room {
       empty();
     }
     return Answer.WAIT;
+  }
+
+  /** Positions say nothing across histories, and a table that nobody reads need not wait. */
+  private boolean hasItsLog() {
+    if (parts.served().foreign() || !parts.state().hasReaders()) {
+      return true;
+    }
+    if (logAhead == null) {
+      fallback.keeper().alsoKeepLogAfter(step.transfer().position());
+      logAhead = new LogAhead(parts, step);
+    }
+    return logAhead.isDone();
   }
 
   /** Reads go on until the snapshot is on the disk, or the disk has failed to take it. */
@@ -303,16 +350,6 @@ final class Room {
         table.version(),
         table.position());
     table.reserveRoomFor(download.forecast());
-    dropRows(parts);
-  }
-
-  /** The table refuses reads until a snapshot has replaced it. */
-  static void dropRows(ReplicaParts parts) {
-    Table table = parts.table();
-    parts.integrity().emptying();
-    Stage nothing = table.stage(table.version(), table.position());
-    nothing.replace(new RowChunk(0, Shards.COUNT, new byte[0]));
-    nothing.switchOver();
-    parts.wake().run();
+    drain.dropRows();
   }
 }

@@ -12,8 +12,9 @@ package io.tidemark.replica;
  * CatchingUp -> Serving             it is current, or no fresher source is in reach
  *               Damaged, Draining, Emptied
  * Serving    -> Damaged             the scrub or a digest found it wrong
- *               Draining            it has a permit to load the next table in its place
- *               Emptied             an erasure that it lacks is due
+ *               Draining            it has a permit to load the next table in its place, or an
+ *                                   erasure that it cannot reach is due
+ *               Emptied             the same at an origin, which gives no notice
  * Draining   -> Emptied             the notice is over
  *               Serving             it has caught up again, or the drain was called off
  *               Damaged

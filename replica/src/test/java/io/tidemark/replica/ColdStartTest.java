@@ -9,6 +9,7 @@ import io.tidemark.core.Catalog.Transfer;
 import io.tidemark.core.Catalog.Version;
 import io.tidemark.core.Change;
 import io.tidemark.core.Features;
+import io.tidemark.core.version.ChunkId;
 import io.tidemark.simkit.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -86,6 +87,19 @@ class ColdStartTest {
     waitOnTheRewrite();
 
     sim.runFor(ofSeconds(42));
+
+    assertServes(1, 1);
+  }
+
+  @Test
+  void itTakesTheLiveVersionIfNobodyHasTheRewrite() {
+    rewrite(LARGE_BYTES);
+    var missing = new Transfer(ChunkId.of(new byte[1]), 0, 0, LARGE_BYTES);
+    listed = List.of(listed.getFirst(), new Version(2, missing, List.of()));
+    rollOut(List.of("other"), 1e-9, false);
+
+    host.launch();
+    sim.runFor(ofSeconds(16));
 
     assertServes(1, 1);
   }

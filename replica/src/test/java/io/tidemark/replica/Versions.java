@@ -32,6 +32,7 @@ import io.tidemark.store.Table;
 import io.tidemark.store.TableView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,10 @@ import java.util.stream.Stream;
 final class Versions {
   final WholeLog feed = new WholeLog();
   List<String> features = Features.supported();
+
+  /** Into how many chunks it cuts what it stores. */
+  int chunksEach = 1;
+
   final Env env;
   final Chunks chunks;
   private final RandomGenerator random;
@@ -215,8 +220,6 @@ final class Versions {
   }
 
   private Transfer store(long version, long base) {
-    RowChunk chunk = difference(rows.getOrDefault(base, Map.of()), rows.get(version));
-
     long rowBytes = encoded(version).mapToLong(row -> row.length).sum();
     var to =
         new Manifest.Table(
@@ -229,7 +232,11 @@ final class Versions {
             rows.get(version).size(),
             rowBytes);
     try (Chunks.Writer writer = chunks.write()) {
-      var manifest = new Manifest(to, List.of(writer.add(chunk)));
+      var added = new ArrayList<Manifest.Chunk>();
+      for (int shard = 0; shard < Shards.COUNT; shard += Shards.COUNT / chunksEach) {
+        added.add(writer.add(difference(rows.getOrDefault(base, Map.of()), rows.get(version), shard)));
+      }
+      var manifest = new Manifest(to, added);
       ChunkId id = writer.finish(manifest);
       chunks.retain(id.toString(), Set.of(id));
       return new Transfer(id, base, feed.head(), manifest.bytes());
@@ -239,13 +246,18 @@ final class Versions {
   }
 
   private RowChunk difference(
-      Map<String, Map<String, String>> from, Map<String, Map<String, String>> to) {
+      Map<String, Map<String, String>> from, Map<String, Map<String, String>> to, int firstShard) {
+    int endShard = firstShard + Shards.COUNT / chunksEach;
     var keys =
         new TreeSet<>(
             Comparator.<String>comparingInt(key -> Shards.of(key.getBytes(UTF_8)))
                 .thenComparing(key -> key));
-    keys.addAll(from.keySet());
-    keys.addAll(to.keySet());
+    for (String key : Stream.concat(from.keySet().stream(), to.keySet().stream()).toList()) {
+      int shard = Shards.of(key.getBytes(UTF_8));
+      if (shard >= firstShard && shard < endShard) {
+        keys.add(key);
+      }
+    }
     var out = new Encoder();
     for (String key : keys) {
       Map<String, String> was = from.get(key);
@@ -264,7 +276,7 @@ final class Versions {
         RowChunk.addEdit(out, encode(key, set), Tags.of(removed).encoded());
       }
     }
-    return new RowChunk(0, Shards.COUNT, out.toBytes());
+    return new RowChunk(firstShard, endShard, out.toBytes());
   }
 
   /** Requires that the table shows exactly this version, row by row. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.Change;
 import io.tidemark.simkit.Simulation;
+import io.tidemark.store.AttachedTable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -34,6 +36,40 @@ class WayBackTest {
           assertThat(host.replica.ready()).as("%s", host.replica.health()).isTrue();
           assertThat(host.replica.table().version()).isEqualTo(3);
         });
+  }
+
+  @Test
+  void aHostWithNoCheckpointGetsItsTableBackFromOtherNodes() {
+    sim.host("subscriber").disk().full(true);
+    afterARollbackThatOverflows(
+        null,
+        host -> {
+          sim.runUntil(() -> !host.replica.ready(), ofSeconds(90));
+          assertThat(host.checkpoints.checkpointOf(3)).isNull();
+          sim.runUntil(host.replica::ready, ofSeconds(60));
+          assertThat(host.replica.table().version()).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void attachedReadersHaveTheNoticeToo(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("table");
+    try (var reader = new AttachedTable(file, versions.env.clock())) {
+      afterARollbackThatOverflows(
+          file,
+          host -> {
+            reader.open(null).close();
+            assertThat(reader.isDraining()).isFalse();
+            sim.runUntil(reader::isDraining, ofSeconds(90));
+            sim.runFor(host.settings.drainNotice().minusMillis(10));
+            assertThat(reader.isDraining()).isTrue();
+            assertThat(reader.open(null).rows()).isPositive();
+
+            sim.runUntil(() -> !host.replica.ready(), ofSeconds(5));
+            sim.runUntil(() -> !reader.isDraining(), ofSeconds(20));
+            assertThat(host.replica.ready()).isTrue();
+          });
+    }
   }
 
   @Test

@@ -42,6 +42,7 @@ final class SimSubscriber extends Member {
   TableSettings table = new TableSettings(1L << 30, Duration.ofSeconds(10));
 
   Duration drainNotice = REPLICA.drainNotice();
+  Duration behindAfter = REPLICA.behindAfter();
   Observer observer = Observer.NONE;
   Slice slice = Slice.WHOLE;
 
@@ -106,7 +107,7 @@ final class SimSubscriber extends Member {
             table,
             BulkSettings.defaults(),
             fleet.streamSettings(),
-            REPLICA.withDrainNotice(drainNotice),
+            REPLICA.withDrainNotice(drainNotice).withBehindAfter(behindAfter),
             new StagingAccount(1),
             attached == null ? Table::new : attached::openToWrite);
     Observer noted =

@@ -101,6 +101,9 @@ class AgentAtItsCapStoriesTest {
 
     agent.attached().mayBeUnready = true;
     fleet.command(new Command.Announce(new TablePolicy(true, 0, 0, fleet.catalog().logAfter())));
+    until(() -> agent.subscription().replica().draining() || !isReady());
+    sim.runFor(agent.drainNotice.minusMillis(10));
+    assertThat(isReady()).as("it gives notice").isTrue();
     until(() -> agent.subscription().replica().rows() == 0 && !isReady());
     fleet.publish(rows("y", 100));
     until(() -> agent.health().version() == 3 && agent.health().state() == Health.State.LIVE);

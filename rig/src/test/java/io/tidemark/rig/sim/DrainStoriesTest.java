@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Hosts with no room for two versions take a rewrite under permits. After every event, no zone has
@@ -102,8 +103,10 @@ class DrainStoriesTest {
     assertThat(everDrained).hasSize(5).doesNotContain(roomy);
   }
 
-  @Test
-  void aHostThatLosesTheOriginsInItsNoticeIsReadyAgainWithItsRows() {
+  @ParameterizedTest(name = "--behind-after {0}s")
+  @ValueSource(ints = {5, 120})
+  void aHostThatLosesTheOriginsInItsNoticeIsReadyAgainWithItsRows(int behindAfter) {
+    hosts.forEach(host -> host.behindAfter = ofSeconds(behindAfter));
     hosts.forEach(host -> host.drainNotice = ofSeconds(10));
     startWithRoomForOne(hosts);
     long version = rewrite();
@@ -115,6 +118,45 @@ class DrainStoriesTest {
     assertThat(away).isEmpty();
     fleet.healNetwork();
     untilAllServe(version);
+  }
+
+  @Test
+  void aHostThatIsCutOffAsItDropsItsRowsForARollbackHasAllThatItNeeds() {
+    SimSubscriber host = hosts.get(2);
+    startWithRoomForOne(hosts.subList(0, 3));
+    sim.runFor(ofSeconds(20));
+    long version = rewrite();
+    untilAllServe(version);
+    // It then has none of the log that came before the rewrite.
+    host.host.kill();
+    host.host.disk().wipe();
+    host.start();
+    untilAllServe(version);
+
+    fleet.rollBack(true);
+    until(() -> isAt(Step.EMPTIED, host));
+    fleet.isolate(List.of(host));
+    sim.runUntil(() -> replica(host).ready(), ofSeconds(10));
+    assertThat(host.health().version()).isEqualTo(version + 1);
+  }
+
+  @Test
+  void anAgentThatRestartsInARollbackStillAsksForAPermitAndGivesNotice() {
+    SimSubscriber agent = hosts.getFirst();
+    agent.drainNotice = ofSeconds(10);
+    startWithRoomForOne(List.of(agent));
+    long version = rewrite();
+    untilAllServe(version);
+    fleet.rollBack(true);
+    until(() -> agent.health().drainRequest() != 0);
+    agent.host.kill();
+    agent.start();
+
+    until(() -> replica(agent).table().rows() == 0 || replica(agent).draining());
+    assertThat(fleet.catalog().permits()).contains(agent.health().drainRequest());
+    sim.runFor(ofSeconds(9));
+    assertThat(replica(agent).table().rows()).isPositive();
+    untilAllServe(version + 1);
   }
 
   @Test

@@ -1,0 +1,7 @@
+# Tests that changed with drains
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `DrainStoriesTest.aHostThatLosesTheOriginsInItsNotice…` | Also runs with `--behind-after` of 120 s | The first case is unchanged |
+| `AgentAtItsCapStoriesTest.itGivesUpItsRows…` | Also requires the notice | Stricter |
+| `DrainedBidderTest` | Also calls `awaitPosition` in the notice | Stricter |

@@ -11,6 +11,6 @@ The manual says that 2.2 C of disk will do. But an image took 1.1 to 1.8 C for f
 
 The disk is *crowded* if a write has failed, and one of those writes began with between 1/64 of a table and two tables free. The first failure costs the log, and the snapshots that were kept for peers or a rollback. The second costs the checkpoint and the steps since, while the origins are in reach.
 
-A download that must be on the disk for a drain counts as such a write. No image is then written beside it, or each would push the other out.
+A download that must be on the disk for a drain counts as such a write. No image is then written beside it, or each would push the other out. Nor is a delta that lacked memory tried again: the simulator showed it taking the freed room every 10 s.
 
 Whatever filled the disk, a checkpoint that cannot be replaced goes once an erasure that it lacks is due.

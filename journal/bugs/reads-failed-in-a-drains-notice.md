@@ -8,4 +8,4 @@
 
 **Fix.** `INFO` tries to open a view, and `awaitPosition` asks whether reads are answered.
 
-**Test.** `AnswersTest.aTransactionWithInfo…` and `DrainedBidderTest`, and the two scripts that end in `during-drain-notice.py`.
+**Test.** `DrainedBidderTest`, and the two scripts that end in `during-drain-notice.py`.

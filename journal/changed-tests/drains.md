@@ -4,4 +4,4 @@
 |---|---|---|
 | `DrainStoriesTest.aHostThatLosesTheOriginsInItsNotice…` | Also runs with `--behind-after` of 120 s | The first case is unchanged |
 | `AgentAtItsCapStoriesTest.itGivesUpItsRows…` | Also requires the notice | Stricter |
-| `DrainedBidderTest` | Also calls `awaitPosition` in the notice | Stricter |
+| `DrainedBidderTest` | Also calls `awaitPosition` and `INFO` in the notice | Stricter |

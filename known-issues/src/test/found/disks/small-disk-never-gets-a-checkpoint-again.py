@@ -5,7 +5,7 @@ nodes.md promises that "A subscriber also works with only 2.2 C of disk", and er
 """
 from disks import files, small, unmounting
 
-import os, time
+import os
 
 from rig import CONTROL, Cluster, Node, js, must, noise, note, put, run, until
 
@@ -27,10 +27,17 @@ def scenario():
 
     def retention_has_passed():
         c.write(put("tick", {"a": "1"}))
-        return c.o.get("/v1/status").get("log_after", js(c.cli("status", "--json", quiet=True, ok=False).stdout).get("log_after", 0)) >= erased
+        return (
+            c.o.get("/v1/status").get(
+                "log_after", js(c.cli("status", "--json", quiet=True, ok=False).stdout).get("log_after", 0)
+            )
+            >= erased
+        )
 
     must("the origins to drop the erasure from their log", retention_has_passed, 120, 2)
-    clean = until(lambda: c.write(put("tick", {"a": "1"})) and not host.status().get("reason") and not first.exists(), 75, 3)
+    clean = until(
+        lambda: c.write(put("tick", {"a": "1"})) and not host.status().get("reason") and not first.exists(), 75, 3
+    )
     note(host.brief(), files(host), c.cli("check", ok=False, quiet=True).said)
     return bool(clean), (
         f"expected a host with no problem and no erased key on its disk; got the reason {host.status().get('reason')!r}, "

@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
@@ -7,7 +8,12 @@ import static org.awaitility.Awaitility.await;
 import io.tidemark.client.Listener;
 import io.tidemark.client.Subscriber;
 import io.tidemark.client.View;
+import io.tidemark.net.Address;
+import io.tidemark.sidecar.redis.RedisServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +50,7 @@ class DrainedBidderTest {
             try (View view = table.view()) {
               assertThatNoException()
                   .isThrownBy(() -> table.awaitPosition(view.position(), Duration.ofSeconds(2)));
+              assertThat(infoOf(table)).contains("version:" + view.version());
               heard.add(
                   "%s: ready %s and %s, version %d"
                       .formatted(event, table.isReady(), table.status().ready(), view.version()));
@@ -70,6 +77,18 @@ class DrainedBidderTest {
         .containsExactly(
             "drain in 4 s: ready false and false, version 1",
             "ended: ready true and true, version 2");
+  }
+
+  /** What a Redis client is told. With no version, the rest of its transaction is refused. */
+  private static String infoOf(Subscriber table) {
+    try (var redis = new RedisServer(table, "127.0.0.1:0", null, false);
+        var client =
+            new Socket(InetAddress.getLoopbackAddress(), Address.parse(redis.address()).port())) {
+      client.getOutputStream().write("INFO\r\nQUIT\r\n".getBytes(UTF_8));
+      return new String(client.getInputStream().readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void publish(OneOrigin origin, String letter) throws IOException {

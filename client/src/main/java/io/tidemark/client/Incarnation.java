@@ -153,7 +153,9 @@ final class Incarnation {
 
   boolean isReady() {
     AttachedTable file = handedOver;
-    return !hidden && replica.ready() && (file == null || AttachedHealth.of(file, null).answersReads());
+    return !hidden
+        && replica.ready()
+        && (file == null || AttachedHealth.of(file, null).answersReads());
   }
 
   /** From now on it is not ready. */

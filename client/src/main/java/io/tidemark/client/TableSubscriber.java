@@ -90,7 +90,8 @@ abstract sealed class TableSubscriber implements Subscriber
     // A named table can be dropped, created again and written to at any moment.
     long asked = clock().nanos() - (name().isDefault() ? SAME_ORIGINS.toNanos() : 0);
     await(
-        () -> answersReads() && followedOriginsAt(asked) && status().health().position() >= position,
+        () ->
+            answersReads() && followedOriginsAt(asked) && status().health().position() >= position,
         timeout,
         0,
         "at position " + position + " of the origins' log");

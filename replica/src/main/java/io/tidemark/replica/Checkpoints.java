@@ -272,6 +272,11 @@ final class Checkpoints implements Keeper {
   }
 
   @Override
+  public boolean isMakingRoom() {
+    return !yieldedTo.isEmpty();
+  }
+
+  @Override
   public void alsoKeepLogAfter(long position) {
     neededLogAfter = position;
   }
@@ -562,13 +567,17 @@ final class Checkpoints implements Keeper {
         && catalog.state(table.version()).undone();
   }
 
-  /** Whether the disk has rows whose erasure is due, and no checkpoint is coming to replace them. */
+  /**
+   * Whether the disk has rows whose erasure is due, and no checkpoint is coming to replace them.
+   */
   private boolean outlastsAnErasure(Catalog catalog) {
     long erasedThrough = catalog.policy().erasedThrough();
     boolean holdsThem =
         checkpoint instanceof Placed
             ? checkpoint.position() < erasedThrough
-            : checkpoint instanceof Checkpoint.None && erasedThrough > 0 && catalog.logAfter() != seenLogAfter;
+            : checkpoint instanceof Checkpoint.None
+                && erasedThrough > 0
+                && catalog.logAfter() != seenLogAfter;
     return holdsThem && !(problem.isEmpty() && yieldedTo.isEmpty()) && isReplaceable();
   }
 

@@ -76,7 +76,9 @@ final class Drain {
     return hasGivenNotice();
   }
 
-  /** Is called for as long as the table cannot get to an erasure that is due, with no stage open. */
+  /**
+   * Is called for as long as the table cannot get to an erasure that is due, with no stage open.
+   */
   void erase() {
     purpose = new Purpose.Erasure(parts.table().position());
     if (!ofHost || !parts.state().hasReaders() || hasGivenNotice()) {

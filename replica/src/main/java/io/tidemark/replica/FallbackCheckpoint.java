@@ -152,7 +152,6 @@ final class FallbackCheckpoint {
     return source != before;
   }
 
-
   void ended(Staging staging, Staging.End end) {
     if (end instanceof Staging.Switched) {
       source = Source.NONE;

@@ -58,6 +58,11 @@ interface Keeper {
   /** The disk has failed to take a step that can be loaded only from there. */
   default void makeRoomFor(Step step) {}
 
+  /** Whether it still keeps the disk free for such a step. */
+  default boolean isMakingRoom() {
+    return false;
+  }
+
   /** Keeps the log after this position too; {@link Long#MAX_VALUE} ends that. */
   default void alsoKeepLogAfter(long position) {}
 

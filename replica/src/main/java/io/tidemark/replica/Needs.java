@@ -188,8 +188,8 @@ final class Needs {
   /** The snapshots of the table's version that it has heard of, and that the log leads on from. */
   private Stream<Step> offeredOwn(Catalog catalog) {
     return Stream.concat(Stream.ofNullable(lastOwn), Stream.ofNullable(lastServed.offered()))
-        .filter(own ->
-            own.version() == table.version() && own.commit().equals(parts.served().commit()))
+        .filter(
+            own -> own.version() == table.version() && own.commit().equals(parts.served().commit()))
         .filter(own -> own.transfer().position() >= catalog.logAfter());
   }
 

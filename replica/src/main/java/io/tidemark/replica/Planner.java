@@ -211,7 +211,10 @@ final class Planner {
       close();
     }
     if (need == null) {
-      outcomes.noWayLeft();
+      // A delta that is tried again would take the disk that was freed for the snapshot.
+      if (!keeper.isMakingRoom()) {
+        outcomes.noWayLeft();
+      }
       return;
     }
     (staging == null ? start(need.step()) : staging).allow(need.reach());

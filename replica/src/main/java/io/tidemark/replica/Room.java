@@ -17,10 +17,10 @@ import org.slf4j.LoggerFactory;
  * Finds room for one snapshot: beside the table if it fits there, and otherwise in its place.
  *
  * <p>The served rows are then dropped after a {@link Drain}, and reads are refused until it is
- * loaded. They stay until the disk has the snapshot and its log. A host with a review goes that way only if its table can never catch up: it has filled
- * the memory cap, has lost its log, or has rotted whole. If the host may yet veto the snapshot, is
- * its canary, or it may not fit, the rows are dropped only once there is a {@link
- * FallbackCheckpoint}.
+ * loaded. They stay until the disk has the snapshot and its log. A host with a review goes that way
+ * only if its table can never catch up: it has filled the memory cap, has lost its log, or has
+ * rotted whole. If the host may yet veto the snapshot, is its canary, or it may not fit, the rows
+ * are dropped only once there is a {@link FallbackCheckpoint}.
  */
 final class Room {
   private static final Logger log = LoggerFactory.getLogger(Room.class);

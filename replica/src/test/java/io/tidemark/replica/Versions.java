@@ -234,7 +234,8 @@ final class Versions {
     try (Chunks.Writer writer = chunks.write()) {
       var added = new ArrayList<Manifest.Chunk>();
       for (int shard = 0; shard < Shards.COUNT; shard += Shards.COUNT / chunksEach) {
-        added.add(writer.add(difference(rows.getOrDefault(base, Map.of()), rows.get(version), shard)));
+        added.add(
+            writer.add(difference(rows.getOrDefault(base, Map.of()), rows.get(version), shard)));
       }
       var manifest = new Manifest(to, added);
       ChunkId id = writer.finish(manifest);

@@ -29,11 +29,13 @@ interface Decider {
       Predicate<ChunkId> isWhole,
       LongFunction<OptionalLong> anomalies,
       Supplier<EpochHistory> history,
-      Supplier<List<String>> features, Drained drained) {
+      Supplier<List<String>> features,
+      Drained drained) {
     return List.of(
         new RosterKeeper(settings),
         new RolloutPilot(settings, isWhole, anomalies),
-        new DrainPilot(settings, wallMillis, () -> features.get().contains(Features.RELEASE_5), drained),
+        new DrainPilot(
+            settings, wallMillis, () -> features.get().contains(Features.RELEASE_5), drained),
         new EarlyStaging(settings),
         new AdoptionPilot(settings, history),
         new Housekeeper(settings, wallMillis, positionAt));

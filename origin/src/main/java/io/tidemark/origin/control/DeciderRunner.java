@@ -42,7 +42,8 @@ public final class DeciderRunner {
       LongSupplier wallMillis,
       LongUnaryOperator positionAt,
       Predicate<ChunkId> isWhole,
-      LongFunction<OptionalLong> anomalies, Drained drained) {
+      LongFunction<OptionalLong> anomalies,
+      Drained drained) {
     this.state = state;
     this.proposer = proposer;
     this.watch = watch;
@@ -55,7 +56,8 @@ public final class DeciderRunner {
                 isWhole,
                 anomalies,
                 state::catalogHistory,
-                state::features, drained);
+                state::features,
+                drained);
   }
 
   /** Makes the decisions that are due. They may read the disk, so this is not for a loop. */

@@ -49,7 +49,8 @@ final class DrainPilot implements Decider {
   private final Drained drained;
   private final Stopwatch unchanged = new Stopwatch();
 
-  DrainPilot(ControlSettings settings, LongSupplier wallMillis, BooleanSupplier enabled, Drained drained) {
+  DrainPilot(
+      ControlSettings settings, LongSupplier wallMillis, BooleanSupplier enabled, Drained drained) {
     this.drained = drained;
     this.settings = settings;
     this.wallMillis = wallMillis;
@@ -163,7 +164,12 @@ final class DrainPilot implements Decider {
 
   /** A host that is away for another table has its place already. */
   private List<Permit> grants(
-      Control control, List<Permit> held, Set<String> elsewhere, long usualMillis, Survey survey, long nowMillis) {
+      Control control,
+      List<Permit> held,
+      Set<String> elsewhere,
+      long usualMillis,
+      Survey survey,
+      long nowMillis) {
     Set<String> holders = holders(held);
     var present = new HashMap<Pool, Integer>();
     var away = new HashMap<Pool, Integer>();

@@ -54,8 +54,8 @@ public final class Drained {
       var elsewhere = new HashSet<String>();
       for (Drained table : all) {
         Permits permits = table.applied.get();
-        table.proposed.removeIf(
-            each -> each.serial < permits.serial() || nowNanos - each.atNanos > IN_FLIGHT.toNanos());
+        table.proposed.removeIf(each ->
+            each.serial < permits.serial() || nowNanos - each.atNanos > IN_FLIGHT.toNanos());
         if (!table.equals(this)) {
           permits.held().forEach(permit -> elsewhere.add(permit.host()));
           table.proposed.forEach(each -> elsewhere.add(each.host));

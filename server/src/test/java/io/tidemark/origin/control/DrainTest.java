@@ -76,7 +76,8 @@ class DrainTest {
 
     for (int second = 0; second < 200; second++) {
       tables.forEach(table -> table.run(ofSeconds(1)));
-      assertThat(tables.stream().flatMap(table -> table.control().roster().permits().held().stream()))
+      assertThat(
+              tables.stream().flatMap(table -> table.control().roster().permits().held().stream()))
           .hasSizeLessThanOrEqualTo(1);
     }
     for (int i = 0; i < 2; i++) {
@@ -92,10 +93,13 @@ class DrainTest {
 
     var elsewhere = new ArrayList<Set<String>>();
     for (long nanos : List.of(0L, ofMinutes(1).toNanos())) {
-      story.drained.grant(0, nanos, hosts -> {
-        elsewhere.add(hosts);
-        return List.of();
-      });
+      story.drained.grant(
+          0,
+          nanos,
+          hosts -> {
+            elsewhere.add(hosts);
+            return List.of();
+          });
     }
     assertThat(elsewhere).containsExactly(Set.of("sub-1"), Set.of());
   }

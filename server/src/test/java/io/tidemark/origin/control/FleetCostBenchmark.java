@@ -42,7 +42,8 @@ class FleetCostBenchmark {
               _ -> true,
               _ -> OptionalLong.of(0),
               story.state::catalogHistory,
-              story.state::features, story.drained);
+              story.state::features,
+              story.drained);
       var everyone = new StatusAssembler.Query(size, Duration.ofDays(1), Duration.ofDays(1));
       Supplier<FleetStatus> status = () -> story.observer().status(everyone).orElseThrow();
       assertThat(status.get().totals().live()).isEqualTo(size);

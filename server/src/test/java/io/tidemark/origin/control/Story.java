@@ -154,7 +154,8 @@ public final class Story implements Clock {
             _ -> true,
             _ -> OptionalLong.of(0),
             state::catalogHistory,
-            state::features, drained);
+            state::features,
+            drained);
   }
 
   public void apply(Command command) {

@@ -8,12 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tidemark.client.FakeSubscriber;
-import io.tidemark.client.Status;
-import io.tidemark.client.Subscriber;
 import io.tidemark.net.MemoryBudget;
 import io.tidemark.store.NotReadyException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,7 +21,7 @@ class AnswersTest {
   private final FakeSubscriber table = new FakeSubscriber();
   private final ReplyBuffer replies =
       new ReplyBuffer(UnpooledByteBufAllocator.DEFAULT, new MemoryBudget(1 << 20));
-  private Answers answers = new Answers(new TableChoice(table, _ -> true), replies);
+  private final Answers answers = new Answers(new TableChoice(table, _ -> true), replies);
 
   @AfterEach
   void stop() {
@@ -57,28 +53,6 @@ class AnswersTest {
 
     answers.release();
     assertThat(ask("INFO")).contains("version:1\r\n", "loading:0");
-    assertThat(ask("HGET", "a", "seen")).isEqualTo("$1\r\n1\r\n");
-  }
-
-  @Test
-  void aTransactionWithInfoIsAnsweredByAHostThatIsUnreadyAndHasItsRows() {
-    Status unready = table.status();
-    table.publish(Map.of("a", Map.of("seen", "1")));
-    InvocationHandler givingNotice =
-        (self, method, arguments) ->
-            switch (method.getName()) {
-              case "status" -> unready;
-              case "isReady" -> false;
-              case "table" -> self;
-              default -> method.invoke(table, arguments);
-            };
-    var draining =
-        (Subscriber)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Subscriber.class}, givingNotice);
-    answers = new Answers(new TableChoice(draining, _ -> true), replies);
-
-    assertThat(ask("INFO")).contains("version:1\r\n");
     assertThat(ask("HGET", "a", "seen")).isEqualTo("$1\r\n1\r\n");
   }
 

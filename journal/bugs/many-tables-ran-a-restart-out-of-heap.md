@@ -5,5 +5,7 @@
   The first guess was the chunks of the checkpoints, but those already take turns.
 - **Fix:** While many tables wait for a turn, each keeps only its share of a read, and at least one batch. A table lets go of its first shards when it is loaded.
   Holding the turn during the read was rejected, as one table's slow source would then stop the others.
+  That was not enough: two of four restarts still died, with the log down to about 40 MB. The rest is small objects, presumably the shards of every table and its stage, as all load at once. `bin/tidemark` now gives each table 1.5 MB, not 0.75, and four of four restarts lived, some through several full collections.
+- **Still open:** The heap for loads grows with the number of tables. Loading only a few at a time would end that, and was not built.
 - **Test:** `LogReaderTest`, and the script `many-small-tables-exhaust-sidecar-heap`.
-- **Cost:** A host with dozens of tables on a small heap reads some log more than once while they all load.
+- **Cost:** A host with dozens of tables on a small heap reads some log more than once while they all load. A sidecar's heap has 0.75 MB more for each table.

@@ -77,7 +77,7 @@ class SizedNodesNightsTest {
   private void startSidecar(ProcessCluster cluster, String name) throws IOException {
     NodeProcess sidecar = cluster.subscriber(name, name);
     TABLES.forEach(table -> sidecar.args.addAll(List.of("--table", table)));
-    start(sidecar, 192 + (TABLES.size() - 1) * 3 / 4); // As bin/tidemark reckons it.
+    start(sidecar, 192 + (TABLES.size() - 1) * 3 / 4); // Half of what bin/tidemark adds.
   }
 
   private List<Change> puts(int count, int keys, int valueBytes) {

@@ -115,6 +115,13 @@ class PlacedStoriesTest {
 
   private void cutSnapshotAndDropLog() {
     long head = ads.truth().head();
+    // Any origin may be asked, and cuts at its own head.
+    sim.runUntil(
+        () ->
+            ads.origins().stream()
+                .filter(OriginHost::serves)
+                .allMatch(host -> host.life().origin().consensus().head() >= head),
+        ofSeconds(1));
     ads.cutSnapshot();
     sim.runUntil(
         () -> ads.control().history().live().orElseThrow().snapshot().position() >= head,

@@ -101,10 +101,12 @@ class AgentAtItsCapStoriesTest {
 
     agent.attached().mayBeUnready = true;
     fleet.command(new Command.Announce(new TablePolicy(true, 0, 0, fleet.catalog().logAfter())));
+    long dueNanos = sim.nanos();
     until(() -> agent.subscription().replica().draining() || !isReady());
     sim.runFor(agent.drainNotice.minusMillis(10));
     assertThat(isReady()).as("it gives notice").isTrue();
     until(() -> agent.subscription().replica().rows() == 0 && !isReady());
+    assertThat(sim.nanos() - dueNanos).isLessThanOrEqualTo(ofSeconds(90).toNanos());
     fleet.publish(rows("y", 100));
     until(() -> agent.health().version() == 3 && agent.health().state() == Health.State.LIVE);
   }

@@ -63,9 +63,14 @@ public final class Worker implements TestExecutionListener {
         test ->
             FilterResult.includedIf(
                 !isMethod(test.getSource())
-                    || methods.indexOf(test.getUniqueId().toString()) % parts == part);
+                    || partOf(test.getUniqueId().toString(), methods, parts) == part);
     TestPlan plan = launcher.discover(request.filters(ours).build());
     launcher.execute(plan, new Worker(plan, results));
+  }
+
+  /** The methods of a parameterized class are in no plan, and go to the first part. */
+  private static int partOf(String method, List<String> planned, int parts) {
+    return Math.max(0, planned.indexOf(method)) % parts;
   }
 
   private static boolean isMethod(Optional<TestSource> source) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,6 +52,15 @@ class SuiteTest {
     }
   }
 
+  @ParameterizedClass
+  @ValueSource(ints = {1, 2})
+  record Repeated(int number) {
+    @Test
+    void odd() {
+      assertThat(number).isOdd();
+    }
+  }
+
   private static List<String> run(Class<?> tests, int parts) {
     var results = new ArrayList<Result>();
     for (int part = 0; part < parts; part++) {
@@ -74,6 +84,11 @@ class SuiteTest {
             "PASSED odd(int)[1]",
             "FAILED odd(int)[2]",
             "FAILED property");
+  }
+
+  @Test
+  void soDoThoseOfAParameterizedClass() {
+    assertThat(run(Repeated.class, 2)).hasSize(2).isEqualTo(run(Repeated.class, 1));
   }
 
   @Test

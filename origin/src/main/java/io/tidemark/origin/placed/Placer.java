@@ -65,7 +65,7 @@ record Placer(
   }
 
   private Stream<String> usable() {
-    return heard.keySet().stream().filter(name -> !now.removed().contains(name));
+    return heard.keySet().stream().filter(name -> !isRemoved(name));
   }
 
   private Node node(String name) {
@@ -73,7 +73,11 @@ record Placer(
   }
 
   private boolean mustGo(String name) {
-    return isLost.test(name) || now.removed().contains(name);
+    return isLost.test(name) || isRemoved(name);
+  }
+
+  private boolean isRemoved(String name) {
+    return now.removed().contains(name);
   }
 
   private Part first(int index, List<Part> others) {
@@ -89,7 +93,10 @@ record Placer(
   /** Ends a move that is done, or that never will be. */
   private Part settled(Part part) {
     Move move = part.move();
-    if (move == null || mustGo(move.to()) || isFull.test(move.to(), part.index())) {
+    if (move == null
+        || mustGo(move.to())
+        || goesFirst(move.to(), part)
+        || isFull.test(move.to(), part.index())) {
       return part.with(null);
     }
     return isWhole(move.to(), part) && maySpare(move.from(), part) ? part.moved() : part;
@@ -97,9 +104,21 @@ record Placer(
 
   /** A server that answers stays while another is silent, or lacks what this one has. */
   private boolean maySpare(String leaving, Part part) {
-    return !heard.containsKey(leaving)
-        || part.holders()
-            .allMatch(isWhole(leaving, part) ? name -> isWhole(name, part) : heard::containsKey);
+    if (!heard.containsKey(leaving)) {
+      return !isRemoved(leaving) || part.servers().stream().noneMatch(name -> goesFirst(name, part));
+    }
+    return part.holders()
+        .allMatch(isWhole(leaving, part) ? name -> isWhole(name, part) : heard::containsKey);
+  }
+
+  /**
+   * The operator takes a removed server's last move for three answering copies. If that server is
+   * silent, the part cannot spare the wait for another silent one, which is replaced at once.
+   */
+  private boolean goesFirst(String name, Part part) {
+    return !heard.containsKey(name)
+        && !isRemoved(name)
+        && part.servers().stream().anyMatch(other -> isRemoved(other) && !heard.containsKey(other));
   }
 
   private boolean isWhole(String name, Part part) {
@@ -111,9 +130,10 @@ record Placer(
     Move move = part.move();
     Optional<String> gone =
         part.servers().stream()
-            .filter(this::mustGo)
+            .filter(name -> mustGo(name) || goesFirst(name, part))
             .min(
                 Comparator.<String, Boolean>comparing(heard::containsKey)
+                    .thenComparing(name -> !goesFirst(name, part))
                     .thenComparing(name -> isWhole(name, part)));
     if (gone.isEmpty()) {
       return part;

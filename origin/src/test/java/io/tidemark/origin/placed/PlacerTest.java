@@ -158,6 +158,37 @@ class PlacerTest {
     assertThat(loads()).containsExactly(0, 16, 16, 16);
   }
 
+  @ParameterizedTest(name = "its moves have begun: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDeadServerThatIsRemovedIsTheLastOfAPartsSilentOnesToLeave(boolean begun) {
+    start(5, 1);
+    settle();
+    List<Integer> held = now.partsOf("s0").stream().map(Placement.Part::index).toList();
+    heard.remove("s0");
+    now = now.without(List.of("s0"));
+    if (begun) {
+      step(false);
+    }
+    heard.remove("s1");
+
+    while (!now.partsOf("s0").isEmpty()) {
+      assertThat(step(true)).isTrue();
+    }
+
+    assertThat(held).allMatch(part -> heard.keySet().containsAll(now.parts().get(part).servers()));
+    assertThat(now.partsOf("s1")).as("its other parts wait for it").isNotEmpty();
+  }
+
+  @Test
+  void twoDeadServersCanBeRemovedTogether() {
+    start(5, 1);
+    settle();
+    heard.keySet().removeAll(List.of("s0", "s1"));
+    now = now.without(List.of("s0", "s1"));
+    settle();
+    assertThat(loads()).containsOnly(16);
+  }
+
   @Test
   void itComesToRestWhateverServersComeAndGo() {
     for (int seed = 0; seed < 30; seed++) {

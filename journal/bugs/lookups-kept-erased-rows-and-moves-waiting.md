@@ -6,4 +6,4 @@
 - **Fix:** A read of the past holds its chains' manifests, and the log from their snapshots (`HeldPast`, `LogLease.forChains`). Plain exports and `log`, which had the same fault, hold the log only from where they read.
 - **Test:** `RetentionTest.readersOfTheLiveSnapshot…`, and the scripts `history-lookups-keep-erased-rows-on-disk`, `history-lookups-keep-a-server-from-being-removed` and `export-of-a-placed-tables-past-hangs`. The first is a race, and held on the unmended code in our one run of it.
 - **Cost:** A new kind of hold, which waits for `release-5-1`. Until then steady lookups can still keep the log before the oldest snapshot.
-- **Open again in part:** The second script held after this fix. It fails since `table-servers remove` also waits, for up to two minutes, until the server's disk is empty. The groups do move, and `table place` returns, but the disk emptied only after the export had ended. Its control, a plain export, fails alike.
+- **Broken again, and [mended](export-kept-rows-on-a-removed-server.md):** The second script held after this fix. It failed once `table-servers remove` also waited for the server's disk to be empty.

@@ -136,6 +136,15 @@ public final class Bulk implements Chunks, AutoCloseable {
     onLoop(() -> swarms.retain(owner, copy));
   }
 
+  /**
+   * Serves these to no other node, so that a slow reader cannot keep them on the disk. In place of
+   * those named before.
+   */
+  public void withdraw(Set<ChunkId> manifests) {
+    Set<ChunkId> copy = Set.copyOf(manifests);
+    onLoop(() -> swarms.withdraw(copy));
+  }
+
   /** The snapshots and deltas on the disk, by manifest. */
   public CompletableFuture<Map<ChunkId, Manifest.Table>> tables() {
     return site.env.offload(site.store::tables);

@@ -44,6 +44,7 @@ final class Swarms {
   private final Map<ChunkId, Long> neededAt = new HashMap<>();
   private final Map<String, Set<ChunkId>> retained = new HashMap<>();
   private Set<ChunkId> prefetched = Set.of();
+  private Set<ChunkId> withdrawn = Set.of();
   private boolean ticking;
 
   Swarms(Env env, ChunkStore store, Node self, BulkSettings settings) {
@@ -99,8 +100,9 @@ final class Swarms {
   }
 
   @Nullable Neighbour accept(Link link, BulkMessage.Join join) {
-    if (site.isClosed() || (!swarms.containsKey(join.manifest()) && !makeRoom())) {
-      return Swarm.refuse(link, new BulkMessage.Refuse(!site.isClosed(), 1000, List.of()));
+    boolean serves = !site.isClosed() && !withdrawn.contains(join.manifest());
+    if (!serves || (!swarms.containsKey(join.manifest()) && !makeRoom())) {
+      return Swarm.refuse(link, new BulkMessage.Refuse(serves, 1000, List.of()));
     }
     return swarm(join.manifest()).accept(link, join);
   }
@@ -116,6 +118,10 @@ final class Swarms {
 
   void retain(String owner, Set<ChunkId> manifests) {
     retained.put(owner, manifests);
+  }
+
+  void withdraw(Set<ChunkId> manifests) {
+    withdrawn = manifests;
   }
 
   void onWritten(ChunkId manifest) {
@@ -202,7 +208,9 @@ final class Swarms {
       boolean expired = site.now() - neededAt.getOrDefault(swarm.id, 0L) > LINGER_NANOS;
       // An origin mends a manifest that it lacks, but only a swarm remembers that it does.
       boolean stays = isKept || (site.self.role().isRoot() && kept.contains(swarm.id));
-      if (swarm.isNeeded() || (isKept && swarm.isActive())) {
+      if (withdrawn.contains(swarm.id) && !swarm.holdings.hasDownloads()) {
+        end(swarm);
+      } else if (swarm.isNeeded() || (isKept && swarm.isActive())) {
         neededAt.put(swarm.id, site.now());
       } else if (expired || (!stays && !swarm.hasNeighbours())) {
         end(swarm);

@@ -77,6 +77,7 @@ final class KeptChunks {
                 kept.addAll(named);
                 empty = idleThroughout && onDisk.isEmpty();
                 bulk.retain(Bulk.VERSIONS_OWNER, kept);
+                bulk.withdraw(unneeded);
               }
             },
             env.loop());

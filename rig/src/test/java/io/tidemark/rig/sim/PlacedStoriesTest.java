@@ -6,6 +6,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bulk.Bulk;
+import io.tidemark.bulk.Chunks;
+import io.tidemark.bulk.Download;
 import io.tidemark.core.Change;
 import io.tidemark.core.Features;
 import io.tidemark.core.Health;
@@ -289,6 +291,30 @@ class PlacedStoriesTest {
 
     assertThat(away.host.disk().paths())
         .noneMatch(path -> path.contains(".chunks") || path.contains("part-"));
+  }
+
+  @Test
+  void aSlowReaderKeepsNoRowsOnARemovedServerAndGetsTheRestFromTheOthers() {
+    stopWriting();
+    ads.command(new Command.EnableFeature(Features.RELEASE_5_1));
+    SimServer leaving = ads.servers().getLast();
+    String name = leaving.node.name();
+    var snapshot = ads.control().history().live().orElseThrow().snapshot().manifest();
+    try (Download reader = origin().bulk().fetch(snapshot, Chunks.Fetch.TABLE, _ -> true)) {
+      sim.runUntil(reader.next()::isDone, ofSeconds(10));
+
+      ads.command(new Command.Place(placement().without(List.of(name)), List.of()));
+      sim.runUntil(() -> placement().partsOf(name).isEmpty(), ofSeconds(60));
+      sim.runUntil(() -> placement().former().isEmpty(), ofSeconds(30));
+
+      assertThat(leaving.host.disk().paths()).noneMatch(path -> path.contains(".chunks"));
+      int chunks = reader.manifest().resultNow().chunks().size();
+      for (int read = 1; read < chunks; read++) {
+        var next = reader.next();
+        sim.runUntil(next::isDone, ofSeconds(10));
+        assertThat(next.resultNow()).isPresent();
+      }
+    }
   }
 
   @Test

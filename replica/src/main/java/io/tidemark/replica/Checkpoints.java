@@ -487,7 +487,7 @@ final class Checkpoints implements Keeper {
   }
 
   private boolean isReplaceable() {
-    return parts.recentTick() != null
+    return parts.hearsOrigins()
         && parts.served().moving()
         && !parts.served().foreign()
         && !parts.state().readers().warned();

@@ -4,7 +4,6 @@ import io.tidemark.core.Catalog;
 import io.tidemark.core.Features;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
-import io.tidemark.core.Tick;
 import io.tidemark.store.SharedTables;
 import io.tidemark.store.Stage;
 import io.tidemark.store.Table;
@@ -25,9 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Drain {
   private static final Logger log = LoggerFactory.getLogger(Drain.class);
-
-  /** A permit holds for this long after the origins were last heard. */
-  private static final Duration PERMIT_HOLDS = Duration.ofSeconds(5);
 
   /** Attached readers are ready again this long after the notice of an agent that has died. */
   private static final Duration WARNING_LASTS = Duration.ofSeconds(15);
@@ -125,12 +121,10 @@ final class Drain {
   /** A tick comes after its catalog, so a recent one shows that the permit still stands. */
   private boolean isPermitted() {
     Catalog catalog = parts.feed().catalog();
-    Tick newest = parts.feed().tickAt(Long.MAX_VALUE);
     return isErasing()
         || (catalog != null
             && catalog.permits().contains(request)
-            && newest != null
-            && parts.env().clock().nanos() - newest.atNanos() < PERMIT_HOLDS.toNanos());
+            && parts.hearsOrigins());
   }
 
   /** The rows are gone, or need not go for a refresh after all. */

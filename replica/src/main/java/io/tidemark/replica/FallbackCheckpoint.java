@@ -145,7 +145,7 @@ final class FallbackCheckpoint {
     if (isDue() && step.equals(taken)) {
       source = source == Source.NETWORK ? Source.NONE : source;
     } else if (parts.state().readers().warned()
-        && parts.recentTick() == null
+        && !parts.hearsOrigins()
         && keeper.checkpointOfTable() != null) {
       source = Source.DISK;
     }

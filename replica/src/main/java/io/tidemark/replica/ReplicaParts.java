@@ -5,6 +5,7 @@ import io.tidemark.core.Tick;
 import io.tidemark.core.io.Env;
 import io.tidemark.store.Table;
 import io.tidemark.stream.Feed;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,8 @@ record ReplicaParts(
     PreviousVersion previous,
     Pacer budget,
     Runnable wake) {
+  private static final Duration SILENCE = Duration.ofSeconds(5);
+
   TableState state() {
     return lifecycle.state();
   }
@@ -41,5 +44,11 @@ record ReplicaParts(
             && env.clock().nanos() - newest.atNanos() < settings.behindAfter().toNanos()
         ? newest
         : null;
+  }
+
+  /** Whether the origins were heard just now, however much lag the host is set to put up with. */
+  boolean hearsOrigins() {
+    Tick newest = feed.tickAt(Long.MAX_VALUE);
+    return newest != null && env.clock().nanos() - newest.atNanos() < SILENCE.toNanos();
   }
 }

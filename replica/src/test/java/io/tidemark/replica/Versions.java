@@ -52,6 +52,9 @@ final class Versions {
   /** Into how many chunks it cuts what it stores. */
   int chunksEach = 1;
 
+  /** Whether the origins are heard. */
+  boolean ticking = true;
+
   final Env env;
   final Chunks chunks;
   private final RandomGenerator random;
@@ -69,8 +72,13 @@ final class Versions {
     }
     rows.put(1L, first);
     list(new Version(1, store(1, 0), List.of()));
-    env.every(
-        ofMillis(100), () -> feed.tick = new Tick(feed.head(), feed.chain(), env.clock().nanos()));
+    env.every(ofMillis(100), this::tick);
+  }
+
+  private void tick() {
+    if (ticking) {
+      feed.tick = new Tick(feed.head(), feed.chain(), env.clock().nanos());
+    }
   }
 
   private String key() {

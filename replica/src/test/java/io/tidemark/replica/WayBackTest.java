@@ -9,6 +9,7 @@ import io.tidemark.simkit.Simulation;
 import io.tidemark.store.AttachedTable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,36 @@ class WayBackTest {
           sim.runUntil(() -> host.replica.table().version() == 4, ofSeconds(60));
           host.assertLevel();
         });
+  }
+
+  @ParameterizedTest(name = "--behind-after {0}s")
+  @ValueSource(ints = {5, 600})
+  void aHostThatIsCutOffWithoutARollbacksLogGoesBackToItsCheckpoint(int behindAfter) {
+    for (String build : List.of("x", "y")) {
+      versions.write();
+      versions.publish(rows -> {
+        rows.clear();
+        for (int row = 0; row < 14; row++) {
+          rows.put("row" + row, Map.of("blob", build.repeat(500_000)));
+        }
+      });
+      versions.cutSnapshot();
+    }
+    versions.feed.onDisk = true;
+    try (var host = new Host(sim, versions)) {
+      host.table = host.table.withMemoryCapBytes(12 << 20);
+      host.settings = host.settings.withBehindAfter(ofSeconds(behindAfter));
+      host.start();
+      host.assertLevel();
+      versions.feed.readableAfter = versions.feed.head();
+
+      versions.rollBack(2);
+      sim.runUntil(() -> !host.replica.ready(), ofSeconds(90));
+      versions.ticking = false;
+
+      sim.runUntil(host.replica::ready, ofSeconds(60));
+      versions.assertShows(host.replica.table(), 3);
+    }
   }
 
   private void afterARollbackThatOverflows(Path sharedFile, Consumer<Host> then) {

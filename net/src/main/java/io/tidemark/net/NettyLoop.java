@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,13 +30,13 @@ final class NettyLoop implements Loop, AutoCloseable {
   private final @Nullable Fuse fuse;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean turnDue = new AtomicBoolean();
+  private final CountDownLatch ended = new CountDownLatch(1);
   private final Runnable turn = this::takeFirstTurn;
   private final Runnable giveWay = this::giveWay;
   private final Runnable nextTurn = this::takeNextTurn;
   private @Nullable DirectSend directSend;
   private long gaveWayNanos;
   private volatile boolean closed;
-  private volatile boolean ended;
 
   NettyLoop(String name, Urgency urgency, Consumer<Throwable> onFailure, @Nullable Fuse fuse) {
     this.fuse = fuse;
@@ -54,7 +55,7 @@ final class NettyLoop implements Loop, AutoCloseable {
       } catch (Throwable e) {
         onFailure.accept(e);
       } finally {
-        ended = true;
+        ended.countDown();
       }
     };
   }
@@ -145,7 +146,7 @@ final class NettyLoop implements Loop, AutoCloseable {
   }
 
   boolean hasEnded() {
-    return ended;
+    return ended.getCount() == 0;
   }
 
   private void takeFirstTurn() {
@@ -191,5 +192,17 @@ final class NettyLoop implements Loop, AutoCloseable {
     }
     closed = true;
     Sockets.stop(group);
+    if (group.isTerminated()) {
+      awaitThread();
+    }
+  }
+
+  /** Netty says that it has stopped a moment before its thread is done. */
+  private void awaitThread() {
+    try {
+      var _ = ended.await(3, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

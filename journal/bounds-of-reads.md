@@ -13,6 +13,7 @@ Five bugs had one root: a read of the past was run like a build, with none of a 
 | **Ask before each write, and report what readers hold** | Chosen |
 
 A reader stops a quarter above the reserve, as the log goes on growing meanwhile. An origin that is at its reserve already must still give a backup, so there a reader may take half of what is free.
+So a reader gets less just above the reserve (an eighth of it) than just below (half). A tester pointed that out, and we kept it. Above the reserve the origin still counts for writes, and a reader that took half would end that. Below, it has nothing more to lose. Making the two meet would either stop writes for a read, or refuse backups that fit.
 The sorting of the log by builds is still outside this budget.
 
 ## Holds

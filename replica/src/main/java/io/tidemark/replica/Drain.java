@@ -122,9 +122,7 @@ final class Drain {
   private boolean isPermitted() {
     Catalog catalog = parts.feed().catalog();
     return isErasing()
-        || (catalog != null
-            && catalog.permits().contains(request)
-            && parts.hearsOrigins());
+        || (catalog != null && catalog.permits().contains(request) && parts.hearsOrigins());
   }
 
   /** The rows are gone, or need not go for a refresh after all. */

@@ -105,7 +105,8 @@ record Placer(
   /** A server that answers stays while another is silent, or lacks what this one has. */
   private boolean maySpare(String leaving, Part part) {
     if (!heard.containsKey(leaving)) {
-      return !isRemoved(leaving) || part.servers().stream().noneMatch(name -> goesFirst(name, part));
+      return !isRemoved(leaving)
+          || part.servers().stream().noneMatch(name -> goesFirst(name, part));
     }
     return part.holders()
         .allMatch(isWhole(leaving, part) ? name -> isWhole(name, part) : heard::containsKey);

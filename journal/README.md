@@ -164,6 +164,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Orders need tickets](orders-need-tickets.md) | Harmful HTTP orders get 428, and subscribers' certificates need a name |
 | [A takeover is final](takeover-is-final.md) | The leader declines copies after a takeover, with no feature |
 | [Recovery refuses](recovery-refuses.md) | Why `restore` needs `--erasures`, and `adopt` needs `--give-up` |
+| [A backlog is judged where it is saved](screened-at-the-commit.md) | The ledger sends back a feed's write that an erasure has overtaken |
 | [The oldest release](oldest-release.md) | Older nodes shut themselves out, and a new cluster has every feature before it is ready |
 | [One state for a table](table-state.md) | A host's table has nine states, with their transitions listed |
 | [A rewrite in one table's memory](draining.md) | Hosts drain under permits. A switch in steps is an experiment |

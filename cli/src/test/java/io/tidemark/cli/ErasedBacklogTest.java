@@ -195,6 +195,19 @@ class ErasedBacklogTest {
   }
 
   @Test
+  void aBadRecordLosesItsCopyThoughItsWriteHasNoChange() {
+    erase("ann");
+    origin.write(
+        json(
+            """
+            {'source': 's-0', 'after': -1, 'through': 0, 'changes': [],
+              'unusable': [{'offset': 0, 'error': 'bad', 'message': 'no', 'value': 'of ann'}]}
+            """));
+    assertThat(origin.call(Call.get("/v1/set-aside")).path("records").findValuesAsString("error"))
+        .containsExactly("erased");
+  }
+
+  @Test
   void aFeedsOwnErasureIsInOrderAndHidesNoOther() {
     erase("ann");
     for (String key : new String[] {"ann", "bob"}) {

@@ -64,6 +64,11 @@ public record Change(
       return this == PUT || this == SET_TAGS || this == INCREMENT;
     }
 
+    /** Whether it can bring an erased key's data back, by itself or through a later build. */
+    public boolean bringsData() {
+      return setsTags() || this == UNERASE;
+    }
+
     private boolean hasNumber() {
       return this == INCREMENT || this == SWEEP;
     }

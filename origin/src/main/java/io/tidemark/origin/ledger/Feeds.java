@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.PeerClock;
 import io.tidemark.core.Tick;
 import io.tidemark.core.codec.Decoder;
@@ -44,6 +45,15 @@ public final class Feeds {
       return provedNanos == null
           ? Tick.UNPROVED
           : PeerClock.longest(Math.max(0, atNanos - provedNanos));
+    }
+
+    /** Whether a write with this claim comes from one of its sources, or from its file. */
+    public boolean sends(IdempotencyKey claim) {
+      return switch (claim) {
+        case IdempotencyKey.Offsets offsets -> sources.contains(offsets.source());
+        case IdempotencyKey.Marked marked -> Bookmark.isOfFeed(marked.name(), name);
+        default -> false;
+      };
     }
 
     /** It has saved all that it had when the log stood here; empty if its proofs did not say. */
@@ -208,6 +218,10 @@ public final class Feeds {
   long provedPosition(String name, UUID logId) {
     Feed feed = byName.get(name);
     return feed == null ? 0 : feed.provedPosition(logId).orElse(0);
+  }
+
+  boolean anySends(IdempotencyKey claim) {
+    return byName.values().stream().anyMatch(feed -> feed.sends(claim));
   }
 
   boolean has(String name) {

@@ -100,6 +100,7 @@ public final class Ledger {
   private long writeTime;
 
   private List<Erasing> erasings = List.of();
+  private RecentErasures recentErasures = new RecentErasures();
 
   public Ledger(int members, ReplicatedState control, Output output) {
     this(agreeing -> agreeing.size() >= Majority.of(members), control, output);
@@ -148,10 +149,7 @@ public final class Ledger {
     }
     if (upgrades && seed != null) {
       // Earlier releases did not note which changes were copied, so any may be direct.
-      seed =
-          seed.withDirect(
-              Math.max(0, sources.lastChange("")),
-              Objects.requireNonNullElse(control.lastErasure(), 0L));
+      seed = seed.withDirect(Math.max(0, sources.lastChange("")), lastErasure());
     }
     namedWriters = entry.namedWriters();
     if (control.features().contains(Features.RELEASE_5)) {
@@ -164,6 +162,7 @@ public final class Ledger {
     sources.hasRelease5(heldTime.isAllowed());
     boolean release51 = control.features().contains(Features.RELEASE_5_1);
     feeds.keepFormerFeeds(release51);
+    recentErasures.expire(wallMillis);
 
     // Writes go first, so that ticks and commands only ever see the end of a batch.
     List<Proposal> proposals = entry.proposals().stream().map(this::admitted).toList();
@@ -188,6 +187,9 @@ public final class Ledger {
         }
         if (settled == null) {
           settled = Restrictions.refusal(control.restrictions(), save, feeds, release51);
+        }
+        if (settled == null && release51 && mayBeOvertaken(save)) {
+          settled = RecentErasures.OVERTOOK;
         }
         long before = head;
         outcomes[i] = settled != null ? settled : save(save, entry, saved);
@@ -246,6 +248,16 @@ public final class Ledger {
       handover.startedByBuilds().forEach(cursorDeltas::stands);
     }
     return List.of(outcomes);
+  }
+
+  private boolean mayBeOvertaken(Proposal.Save save) {
+    return save.screenedThrough() != Proposal.Save.UNAFFECTED
+        && (save.claim() instanceof IdempotencyKey.Resolve || feeds.anySends(save.claim()))
+        && recentErasures.mayHaveOvertaken(save, lastErasure());
+  }
+
+  private long lastErasure() {
+    return Objects.requireNonNullElse(control.lastErasure(), 0L);
   }
 
   private Batch batch(long after, List<Write> saved, FeatureLevel level) {
@@ -432,6 +444,9 @@ public final class Ledger {
     saved.add(sources.place(exact ? timed.exactly() : timed, head));
     sources.noteDeadlines(sources.hasDeadlines() || saved.getLast().hasDeadlines());
     head += write.changes().size();
+    if (control.features().contains(Features.RELEASE_5_1)) {
+      recentErasures.saved(write, head, wallMillis, lastErasure());
+    }
   }
 
   /**
@@ -873,6 +888,7 @@ public final class Ledger {
     out.message(16, epochs::write).message(17, refusals::write).bytes(18, control.snapshot());
     out.message(19, refusedRecords::write).uint(30, unixMillis).uint(31, writeTime);
     out.message(32, heldTime::write);
+    out.message(33, recentErasures.isEmpty() ? null : recentErasures, RecentErasures::write);
     activity.write(out, 60);
   }
 
@@ -896,6 +912,9 @@ public final class Ledger {
     unixMillis = in.uint(30);
     writeTime = in.uint(31);
     heldTime = Objects.requireNonNullElseGet(in.optionalMessage(32, HeldTime::read), HeldTime::new);
+    recentErasures =
+        Objects.requireNonNullElseGet(
+            in.optionalMessage(33, RecentErasures::read), RecentErasures::new);
     activity = Activity.read(in, 60);
     marks = in.uints(6);
     // The heap need not have room for the old writers beside the new.

@@ -13,6 +13,7 @@ import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.source.Cursors;
+import io.tidemark.core.source.Unusable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -29,6 +30,8 @@ public sealed interface Proposal {
    *     withholds. A log that has a seed refuses it
    * @param erased a generated writer's choice. Only its origin needs that, so it is not encoded
    * @param writer the name in its sender's own certificate, or else that of its load; or empty
+   * @param screenedThrough a position up to which its origin has compared it with the erasures, or
+   *     {@link #UNAFFECTED}. For a feed's write or a replay, the ledger looks at the later ones
    */
   record Save(
       IdempotencyKey claim,
@@ -37,8 +40,12 @@ public sealed interface Proposal {
       List<Receipt.Fault> faults,
       boolean unscreened,
       Erased erased,
-      String writer)
+      String writer,
+      long screenedThrough)
       implements Proposal {
+    /** No erasure bears on the write. */
+    public static final long UNAFFECTED = Long.MAX_VALUE;
+
     public Save(
         IdempotencyKey claim,
         List<Write> parts,
@@ -46,7 +53,7 @@ public sealed interface Proposal {
         List<Receipt.Fault> faults,
         boolean unscreened,
         Erased erased) {
-      this(claim, parts, separate, faults, unscreened, erased, "");
+      this(claim, parts, separate, faults, unscreened, erased, "", UNAFFECTED);
     }
 
     public Save(
@@ -64,22 +71,32 @@ public sealed interface Proposal {
     }
 
     public Save withClaim(IdempotencyKey other) {
-      return new Save(other, parts, separate, faults, unscreened, erased, writer);
+      return new Save(other, parts, separate, faults, unscreened, erased, writer, screenedThrough);
     }
 
     public Save asUnscreened() {
-      return new Save(claim, parts, separate, faults, true, erased, writer);
+      return new Save(claim, parts, separate, faults, true, erased, writer, screenedThrough);
+    }
+
+    public Save screenedThrough(long position) {
+      return new Save(claim, parts, separate, faults, unscreened, erased, writer, position);
+    }
+
+    /** Whether it sets a record aside with anything that may name a key. */
+    public boolean mayQuote() {
+      return claim instanceof IdempotencyKey.Offsets offsets
+          && offsets.notes().unusable().stream().anyMatch(Unusable::mayQuote);
     }
 
     public Save withParts(List<Write> others) {
-      return new Save(claim, others, separate, faults, unscreened, erased, writer);
+      return new Save(claim, others, separate, faults, unscreened, erased, writer, screenedThrough);
     }
 
     /** The same from the writer of this name, unless that is empty. */
     public Save by(String name) {
       return name.isEmpty()
           ? this
-          : new Save(claim, parts, separate, faults, unscreened, erased, name);
+          : new Save(claim, parts, separate, faults, unscreened, erased, name, screenedThrough);
     }
 
     /** The name that the log gives a part: see {@link Write#writer}. */
@@ -113,7 +130,7 @@ public sealed interface Proposal {
           kept.add(parts.get(part));
         }
       }
-      return new Save(claim, kept, separate, all, unscreened, erased, writer);
+      return new Save(claim, kept, separate, all, unscreened, erased, writer, screenedThrough);
     }
   }
 
@@ -277,7 +294,7 @@ public sealed interface Proposal {
                 to.message(1, p.claim, IdempotencyKey::write).values(2, p.parts, Write::encode);
                 to.bool(3, p.separate).values(4, p.faults, Receipt.Fault::encode);
                 to.bool(5, p.unscreened).string(9, p.writer).strings(10, Write.writers(p.parts));
-                to.uints(6, Write.timeSteps(p.parts));
+                to.uints(6, Write.timeSteps(p.parts)).uint(11, p.screenedThrough, Save.UNAFFECTED);
               });
       case Decline p ->
           out.message(
@@ -347,7 +364,8 @@ public sealed interface Proposal {
               in.values(4, Receipt.Fault::decode),
               in.bool(5),
               Erased.ASK,
-              in.string(9));
+              in.string(9),
+              in.uint(11, Save.UNAFFECTED));
       case 2 ->
           new Decline(
               in.message(1, IdempotencyKey::read),

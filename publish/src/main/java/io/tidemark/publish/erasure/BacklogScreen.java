@@ -10,14 +10,15 @@ import io.tidemark.core.source.Unusable;
 import io.tidemark.origin.ledger.Feeds.Feed;
 import io.tidemark.origin.ledger.IdempotencyKey;
 import io.tidemark.origin.ledger.Moment;
+import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
+import io.tidemark.origin.ledger.RecentErasures;
 import io.tidemark.publish.build.BuildSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +26,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a continuous feed's backlog from bringing back a row that was erased while it waited. Such
@@ -36,6 +39,9 @@ public final class BacklogScreen {
 
   /** A feed that lags by less is taken to send each record as it is made. */
   private static final Duration BEHIND = Duration.ofSeconds(1);
+
+  /** After this many screenings of one write, its sender is told to send it again. */
+  private static final int ROUNDS = 4;
 
   private final BuildSite site;
   private final Withholder restore;
@@ -66,23 +72,106 @@ public final class BacklogScreen {
   /**
    * Hands on the proposal as it may be saved. It never blocks, as the caller may be a connection's
    * loop: the writes of a feed that is behind are screened on other threads, each sender's in
-   * order.
+   * order. A write goes round again if an erasure of one of its keys is saved ahead of it.
    */
-  public <T> CompletableFuture<T> pass(
-      Proposal proposal, Function<Proposal, CompletableFuture<T>> next) {
+  public CompletableFuture<Outcome> pass(
+      Proposal proposal, Function<Proposal, CompletableFuture<Outcome>> next) {
     if (!(proposal instanceof Proposal.Save save)) {
       return next.apply(proposal);
     }
-    Feed feed = feedOf(save.claim()).orElse(null);
-    if (feed == null) {
-      return next.apply(save);
+    return switch (save.claim()) {
+      case IdempotencyKey.Offsets claim -> new Passage(save, claim.source(), next).round(1);
+      case IdempotencyKey.Marked claim when claim.name().startsWith(Bookmark.OF_FILE) ->
+          new Passage(save, claim.name(), next).round(1);
+      // The next screen compares a replay with the erasures.
+      case IdempotencyKey.Resolve _ ->
+          next.apply(save.screenedThrough(site.erasures().state().last()));
+      default -> next.apply(save);
+    };
+  }
+
+  /** One write that may be a feed's, on its way to the ledger. */
+  private final class Passage {
+    private final Proposal.Save save;
+    private final String sender;
+    private final Function<Proposal, CompletableFuture<Outcome>> next;
+
+    Passage(
+        Proposal.Save save, String sender, Function<Proposal, CompletableFuture<Outcome>> next) {
+      this.save = save;
+      this.sender = sender;
+      this.next = next;
     }
-    String sender =
-        save.claim() instanceof IdempotencyKey.Offsets claim ? claim.source() : feed.name();
-    boolean seemsBehind = Write.count(save.parts()) > 0 && isBehind(feed);
-    Supplier<CompletableFuture<T>> handOn =
-        () -> next.apply(seemsBehind ? filterCaughtUp(save, feed) : filter(save, feed, false));
-    return seemsBehind || lastInLine.containsKey(sender) ? inTurn(sender, handOn) : handOn.get();
+
+    CompletableFuture<Outcome> round(int number) {
+      Look look = look(save.claim());
+      boolean doubtful =
+          number > 1 || (look.behind && (Write.count(save.parts()) > 0 || save.mayQuote()));
+      Supplier<CompletableFuture<Outcome>> handOn =
+          () -> handOn(doubtful ? lookCaughtUp() : look.notBehind(), number == ROUNDS);
+      return (doubtful || lastInLine.containsKey(sender) ? inTurn(sender, handOn) : handOn.get())
+          .thenCompose(outcome ->
+              outcome.equals(RecentErasures.OVERTOOK) && number < ROUNDS
+                  ? round(number + 1)
+                  : CompletableFuture.completedFuture(outcome));
+    }
+
+    /** It may be this origin that is behind, and has yet to apply the feed's latest proofs. */
+    private Look lookCaughtUp() {
+      catchUp.run();
+      return look(save.claim());
+    }
+
+    /** In its last round, a write must not wait for a stream of other keys' erasures to end. */
+    private CompletableFuture<Outcome> handOn(Look look, boolean last) {
+      Feed feed = look.feed;
+      if (feed == null) {
+        // The ledger may know of a feed that this origin has yet to.
+        return next.apply(save.screenedThrough(0));
+      }
+      MissedErasures missed = missedBy(feed, passed.applyAsLong(feed));
+      Proposal.Save marked = last && !look.behind ? save : save.screenedThrough(look.lastErasure);
+      Proposal screened = marked;
+      if (look.behind && look.lastErasure > missed.after) {
+        ErasureList erased = missed.keys(feed.sources());
+        if (erased.size() > 0 || last) {
+          screened =
+              withhold(marked, erased, datesOf(feed), last ? _ -> true : missed.namedBy(erased));
+        }
+      }
+      if (!(screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked)) {
+        return next.apply(screened);
+      }
+      erasedKeys().forEach(missed::expectOwn);
+      return next.apply(screened)
+          .thenApply(outcome -> {
+            if (outcome instanceof Outcome.Refused refused
+                && refused.reason() != Outcome.Reason.UNKNOWN_OUTCOME) {
+              erasedKeys().forEach(missed::withdrawOwn);
+            }
+            return outcome;
+          });
+    }
+
+    private Stream<byte[]> erasedKeys() {
+      return save.parts().stream()
+          .flatMap(part -> part.changes().stream())
+          .filter(change -> change.op() == Change.Op.ERASE)
+          .map(Change::key);
+    }
+  }
+
+  /** How a write's feed stood, at some time after an erasure. */
+  private record Look(long lastErasure, @Nullable Feed feed, boolean behind) {
+    Look notBehind() {
+      return new Look(lastErasure, feed, false);
+    }
+  }
+
+  private Look look(IdempotencyKey claim) {
+    long last = site.erasures().state().last();
+    Feed feed = feeds.get().stream().filter(each -> each.sends(claim)).findAny().orElse(null);
+    return new Look(last, feed, feed != null && lagNanos.applyAsLong(feed) > BEHIND.toNanos());
   }
 
   /** Takes where a feed's sources ended after this moment, which it has yet to save. */
@@ -100,10 +189,6 @@ public final class BacklogScreen {
     return dates.computeIfAbsent(feed.name(), _ -> new ErasureDates());
   }
 
-  private boolean isBehind(Feed feed) {
-    return lagNanos.applyAsLong(feed) > BEHIND.toNanos();
-  }
-
   private <T> CompletableFuture<T> inTurn(String sender, Supplier<CompletableFuture<T>> handOn) {
     var turn = new CompletableFuture<Void>();
     return Objects.requireNonNullElse(
@@ -118,42 +203,6 @@ public final class BacklogScreen {
               }
             },
             Thread::startVirtualThread);
-  }
-
-  private Optional<Feed> feedOf(IdempotencyKey claim) {
-    return switch (claim) {
-      case IdempotencyKey.Offsets offsets ->
-          feeds.get().stream().filter(feed -> feed.sources().contains(offsets.source())).findAny();
-      case IdempotencyKey.Marked marked when marked.name().startsWith(Bookmark.OF_FILE) ->
-          feeds.get().stream()
-              .filter(feed -> feed.name().endsWith(Bookmark.feedEnding(marked.name())))
-              .findAny();
-      default -> Optional.empty();
-    };
-  }
-
-  /** It may be this origin that is behind, and has yet to apply the feed's latest proofs. */
-  private Proposal filterCaughtUp(Proposal.Save save, Feed earlier) {
-    catchUp.run();
-    Feed feed = feedOf(save.claim()).orElse(earlier);
-    return filter(save, feed, isBehind(feed));
-  }
-
-  private Proposal filter(Proposal.Save save, Feed feed, boolean behind) {
-    MissedErasures missed = missedBy(feed, passed.applyAsLong(feed));
-    Proposal screened = save;
-    if (behind && site.erasures().state().last() > missed.after) {
-      ErasureList erased = missed.keys(feed.sources());
-      screened =
-          erased.size() == 0 ? save : withhold(save, erased, datesOf(feed), missed.namedBy(erased));
-    }
-    if (screened instanceof Proposal.Save && save.claim() instanceof IdempotencyKey.Marked) {
-      save.parts().stream()
-          .flatMap(part -> part.changes().stream())
-          .filter(change -> change.op() == Change.Op.ERASE)
-          .forEach(change -> missed.expectOwn(change.key()));
-    }
-    return screened;
   }
 
   private MissedErasures missedBy(Feed feed, long proved) {
@@ -180,7 +229,7 @@ public final class BacklogScreen {
       for (int i = 0; i < changes.size(); i++) {
         Change change = changes.get(i);
         ErasureList.Entry erasure =
-            bringsData(change) ? erased.find(hasher.of(change.key())) : null;
+            change.op().bringsData() ? erased.find(hasher.of(change.key())) : null;
         if (erasure == null) {
           continue;
         } else if (save.claim() instanceof IdempotencyKey.Offsets claim) {
@@ -204,12 +253,5 @@ public final class BacklogScreen {
             ? Withholding.settingAside(offsets, doubtful, redacts)
             : save.claim();
     return save.withClaim(claim).withParts(parts);
-  }
-
-  static boolean bringsData(Change change) {
-    return switch (change.op()) {
-      case DELETE, REMOVE_TAGS, ERASE -> false;
-      default -> true;
-    };
   }
 }

@@ -54,6 +54,11 @@ final class MissedErasures {
     own.merge(ChunkId.of(key), 1, Integer::sum);
   }
 
+  /** For an erasure that was expected, and has not been saved. */
+  synchronized void withdrawOwn(byte[] key) {
+    takeOwn(key);
+  }
+
   /** Blocks while it reads what has been erased since the last call. */
   synchronized ErasureList keys(Set<String> ownSources) {
     Erasures state = site.erasures().state();
@@ -158,7 +163,11 @@ final class MissedErasures {
     if (!erasure.source().isEmpty()) {
       return ownSources.contains(erasure.source());
     }
-    ChunkId key = ChunkId.of(erasure.change().key());
+    return takeOwn(erasure.change().key());
+  }
+
+  private boolean takeOwn(byte[] erased) {
+    ChunkId key = ChunkId.of(erased);
     boolean expected = own.containsKey(key);
     own.computeIfPresent(key, (_, count) -> count > 1 ? count - 1 : null);
     return expected;

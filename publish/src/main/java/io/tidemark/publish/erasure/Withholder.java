@@ -209,7 +209,7 @@ public final class Withholder {
         Change change = changes.get(i);
         KeyHash key = hasher.of(change.key());
         boolean resent = read.keys().contains(key) && change.op() != Change.Op.DELETE;
-        if (!resent && !(BacklogScreen.bringsData(change) && missed.test(key))) {
+        if (!resent && !(change.op().bringsData() && missed.test(key))) {
           continue;
         } else if (erased == Erased.ASK) {
           when = faults.isEmpty() && !resent ? BacklogScreen.WHEN : when;

@@ -89,14 +89,14 @@ final class WriteBody {
             write.erased(),
             write.knowsEvictions());
     return new Proposal.Save(
-        claim,
-        List.of(Write.of(write.changes())),
-        false,
-        List.of(),
-        false,
-        write.erasedMeanwhile(),
+            claim,
+            List.of(Write.of(write.changes())),
+            false,
+            List.of(),
+            false,
+            write.erasedMeanwhile())
         // A load may have a name of any length. The log then gives its bookmark's.
-        write.load().getBytes(UTF_8).length > IdempotencyKey.NAME_BYTES ? "" : write.load());
+        .by(write.load().getBytes(UTF_8).length > IdempotencyKey.NAME_BYTES ? "" : write.load());
   }
 
   private static void countSent(WriteSize size, Change change) {

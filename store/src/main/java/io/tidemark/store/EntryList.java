@@ -60,6 +60,11 @@ final class EntryList extends AbstractList<Entry> {
     return true;
   }
 
+  /** That of one entry, with no object made for it. */
+  int rowLength(int entry) {
+    return low(WORDS * entry + 2);
+  }
+
   private static long pair(int high, int low) {
     return (long) high << Integer.SIZE | low;
   }

@@ -45,7 +45,8 @@ public final class PreparedChunk implements Prepared {
 
     boolean isPaged(byte[] rows) {
       int tags = keyOffset + keyLength;
-      return tags < rowOffset + rowLength && rows[tags] == RowLayout.PAGED;
+      // Its size spares most rows a cache miss.
+      return totals.rowBytes() > RowLayout.MAX_BYTES && rows[tags] == RowLayout.PAGED;
     }
 
     boolean hasBytesOf(long image, byte[] rows) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
  */
 final class NameLookup {
   private static final int BATCH = 64;
+  private static final int NAMES_A_LINE = 4;
 
   private final NameTable list;
   private final NameTable dictionary;
@@ -17,7 +18,6 @@ final class NameLookup {
   private final int[] hashes = new int[BATCH];
 
   /** Java has no prefetch instruction, and drops loads whose result goes nowhere. */
-  @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"})
   private int prefetched;
 
   private NameLookup(NameTable list, NameTable dictionary, int[] ids) {
@@ -29,12 +29,19 @@ final class NameLookup {
   /** Fills in each listed name's id in the dictionary, or 0. Element 0 is left alone. */
   static void translate(NameTable list, NameTable dictionary, int[] ids) {
     var lookup = new NameLookup(list, dictionary, ids);
+    // One chunk's rows push the dictionary out of the cache, and the next needs most of its lines.
+    boolean mostLines = list.size() >= dictionary.size() / NAMES_A_LINE;
+    lookup.prefetched = mostLines ? dictionary.prefetchForSearches() : 0;
     for (int first = 1; first <= list.size(); first += BATCH) {
       int end = Math.min(first + BATCH, list.size() + 1);
       lookup.hash(first, end);
       lookup.guess(first, end);
       lookup.fetch(first, end);
       lookup.confirm(first, end);
+    }
+    lookup.prefetched += mostLines ? dictionary.prefetchForHashing() : 0;
+    if (lookup.prefetched == Integer.MIN_VALUE) {
+      Thread.onSpinWait(); // This uses the result, in case the object is optimised away.
     }
   }
 
@@ -56,7 +63,7 @@ final class NameLookup {
     for (int at = first; at < end; at++) {
       sum += text[Math.min(dictionary.offsets[ids[at]] & Integer.MAX_VALUE, text.length - 1)];
     }
-    prefetched = sum;
+    prefetched += sum;
   }
 
   private void confirm(int first, int end) {

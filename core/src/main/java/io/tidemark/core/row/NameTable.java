@@ -19,6 +19,7 @@ public final class NameTable {
   public static final int ID_BITS = 20;
   public static final int MAX_ID = (1 << ID_BITS) - 1;
 
+  private static final int LINE_BYTES = 64;
   private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
 
   /** Each name behind its length, as in canonical tags. */
@@ -129,6 +130,30 @@ public final class NameTable {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       sum += text[Math.min(scratch[i] & Integer.MAX_VALUE, text.length - 1)];
+    }
+    return sum;
+  }
+
+  /** Reads in order what searches need, which is far quicker. The caller must keep the result. */
+  int prefetchForSearches() {
+    int sum = 0;
+    for (int at = 0; at < slots.length; at += LINE_BYTES / Integer.BYTES) {
+      sum += slots[at];
+    }
+    for (int id = 0; id < Math.min(size, offsets.length); id += LINE_BYTES / Integer.BYTES) {
+      sum += offsets[id];
+    }
+    for (int at = 0; at < Math.min(textEnd, text.length); at += LINE_BYTES) {
+      sum += text[at];
+    }
+    return sum;
+  }
+
+  /** The same for what a {@link RowHasher} needs. */
+  int prefetchForHashing() {
+    int sum = 0;
+    for (int id = 0; id < Math.min(size, hashes.length); id += LINE_BYTES / Long.BYTES) {
+      sum += (int) hashes[id];
     }
     return sum;
   }

@@ -159,6 +159,15 @@ final class Planner {
     return staging == null && planned != null && planned.catalog().equals(catalog);
   }
 
+  /** Whether it has seen this catalog, and the step under way has yet to get all its rows. */
+  boolean awaitsRows(@Nullable Catalog catalog) {
+    Staging current = staging;
+    return current != null
+        && current.awaitsRows()
+        && planned != null
+        && planned.catalog().equals(catalog);
+  }
+
   /** Whether an adoption had reached it when it last chose. */
   boolean invited() {
     return invited;

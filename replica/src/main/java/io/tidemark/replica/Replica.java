@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
   private static final Logger log = LoggerFactory.getLogger(Replica.class);
   private static final Duration HOUSEKEEPING = Duration.ofMillis(250);
+  private static final long REVIEW_IN_A_LOAD_NANOS = HOUSEKEEPING.toNanos();
   private static final long SMALL_TABLE_BYTES = 32 << 20;
   private static final long TINY_TABLE_BYTES = 8 << 20;
   private static final long SCRUB_TURN_BYTES = 256 << 10;
@@ -65,6 +66,7 @@ public final class Replica {
   private volatile @Nullable Catalog ownCatalog;
   private @Nullable Health told;
   private long stopAt = Long.MAX_VALUE;
+  private long reviewedAtNanos;
   private boolean toldReady;
   private boolean stepScheduled;
   private boolean reviewDue;
@@ -239,15 +241,23 @@ public final class Replica {
    * pays for all the code that it touches, so such a frame is applied and no more.
    */
   private boolean calm() {
+    Catalog catalog = parts.feed().catalog();
+    boolean awaitsRows =
+        planner.awaitsRows(catalog)
+            && parts.env().clock().nanos() - reviewedAtNanos < REVIEW_IN_A_LOAD_NANOS;
+    if (!table.loaded()) {
+      return awaitsRows;
+    }
     return parts.state().admitted()
         && !parts.state().readers().warned()
         && parts.served().moving()
         && parts.integrity().settled()
-        && planner.idle(parts.feed().catalog());
+        && (awaitsRows || planner.idle(catalog));
   }
 
   private void review() {
     reviewDue = false;
+    reviewedAtNanos = parts.env().clock().nanos();
     if (table.loaded()) {
       parts.integrity().check();
       tidy();

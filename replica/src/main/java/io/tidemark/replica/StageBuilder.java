@@ -312,6 +312,10 @@ final class StageBuilder {
     return loaded;
   }
 
+  boolean isAtFirstLink() {
+    return link == 0 && !loaded;
+  }
+
   /** The hash chain at the position to which it has brought the stage. */
   long chain() {
     return replayer.chain();

@@ -710,6 +710,11 @@ final class Staging implements StageBuilder.Owner {
     return builder.loaded() && !sameHistory;
   }
 
+  /** Whether only a snapshot's chunks, and no news of the log, can take it further. */
+  boolean awaitsRows() {
+    return step.kind() == Step.Kind.SNAPSHOT && builder.isAtFirstLink();
+  }
+
   boolean hasStage() {
     return stage != null;
   }

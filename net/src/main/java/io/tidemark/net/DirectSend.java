@@ -17,49 +17,57 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a few small frames through TLS and into the socket in one step, with none of Netty's
- * queues, promises and pooled buffers between. One serves all the links of a loop, so its buffers
- * stay in the cache. See journal/one-frame.md.
+ * Sends a slice of frames through TLS and into the socket in one step, with none of Netty's queues,
+ * promises and pooled buffers between. One serves all the links of a loop, so its buffers stay in
+ * the cache. See journal/one-frame.md and journal/cost-of-a-load.md.
  */
 final class DirectSend {
-  /** They fit in one TLS record. */
-  private static final int MOST_BYTES = 16 << 10;
+  /** What one TLS record holds. */
+  private static final int RECORD_BYTES = 16 << 10;
 
-  /** For a record's header and tag, and an answer to the peer's change of keys. */
-  private static final int SPARE_BYTES = 1 << 10;
+  /** For the records' headers and tags, and an answer to the peer's change of keys. */
+  private static final int SPARE_BYTES = 2 << 10;
 
-  private final ByteBuffer plain = ByteBuffer.allocateDirect(MOST_BYTES);
+  private final ByteBuffer plain = ByteBuffer.allocateDirect(RECORD_BYTES);
   private final ByteBuf filling = Unpooled.wrappedBuffer(plain);
-  private final ByteBuffer sealed = ByteBuffer.allocateDirect(MOST_BYTES + SPARE_BYTES);
+  private final ByteBuffer wire =
+      ByteBuffer.allocateDirect(FrameQueue.BULK_SLICE_BYTES + SPARE_BYTES);
 
-  /** Whether the frames are few, and would overtake nothing that Netty has yet to send. */
-  static boolean suits(FrameQueue frames, Channel channel) {
+  /** Whether frames would overtake nothing that Netty has yet to send. */
+  static boolean suits(Channel channel) {
     ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
-    return frames.bytes() <= MOST_BYTES
-        && channel instanceof EpollSocketChannel
+    return channel instanceof EpollSocketChannel
         && channel.isActive()
         && unsent != null
         && unsent.totalPendingWriteBytes() == 0;
   }
 
   /**
-   * Empties the queue.
+   * Takes the queue's next slice.
    *
    * @param tls the place of the channel's {@link SslHandler}, if it has one
    * @return null if the socket took all; or else Netty's write of the rest
    */
   @Nullable ChannelFuture send(
       FrameQueue frames, Channel channel, @Nullable ChannelHandlerContext tls) throws IOException {
-    plain.clear();
-    frames.takeInto(filling.clear());
-    ByteBuffer wire = plain.limit(filling.writerIndex());
-    if (tls != null) {
-      SSLEngineResult result = ((SslHandler) tls.handler()).engine().wrap(plain, sealed.clear());
+    wire.clear();
+    // A header is never split, so the last few bytes of a slice may stay unused.
+    for (int left = frames.sliceBytes(); left > 0; left -= plain.limit()) {
+      plain.clear();
+      if (!frames.takeInto(filling.clear(), Math.min(left, RECORD_BYTES)).isReadable()) {
+        break;
+      }
+      plain.limit(filling.writerIndex());
+      if (tls == null) {
+        wire.put(plain);
+        continue;
+      }
+      SSLEngineResult result = ((SslHandler) tls.handler()).engine().wrap(plain, wire);
       if (plain.hasRemaining()) {
         throw new SSLException("TLS takes no more: " + result.getStatus());
       }
-      wire = sealed.flip();
     }
+    wire.flip();
     int sent = ((Socket) ((EpollSocketChannel) channel).fd()).send(wire, 0, wire.limit());
     if (sent == wire.limit()) {
       return null;

@@ -12,6 +12,9 @@ import java.util.ArrayDeque;
 final class FrameQueue {
   private static final int SLICE_BYTES = 64 << 10;
 
+  /** A block of a chunk leaves in one, with the few small frames that may be around it. */
+  static final int BULK_SLICE_BYTES = 132 << 10;
+
   /** What the smallest array and its place in the queue cost. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
@@ -45,20 +48,25 @@ final class FrameQueue {
   }
 
   ByteBuf takeSlice(ByteBufAllocator allocator) {
-    int size = (int) Math.min(bytes, SLICE_BYTES);
-    return takeInto(allocator.directBuffer(size, size));
+    int size = sliceBytes();
+    return takeInto(allocator.directBuffer(size, size), size);
   }
 
-  /** Fills an empty buffer, as far as the frames last. */
-  ByteBuf takeInto(ByteBuf slice) {
+  /** The size of the next slice. */
+  int sliceBytes() {
+    return (int) Math.min(bytes, plane == Plane.BULK ? BULK_SLICE_BYTES : SLICE_BYTES);
+  }
+
+  /** Puts up to so many bytes into an empty buffer, as far as the frames last. */
+  ByteBuf takeInto(ByteBuf slice, int most) {
     while (!frames.isEmpty()
-        && slice.writableBytes() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
+        && most - slice.writerIndex() >= (taken < 0 ? FrameReader.HEADER_BYTES : 1)) {
       byte[] frame = frames.element();
       if (taken < 0) {
         slice.writeLong(FrameReader.header(plane, frame));
         taken = 0;
       }
-      int count = Math.min(slice.writableBytes(), frame.length - taken);
+      int count = Math.min(most - slice.writerIndex(), frame.length - taken);
       slice.writeBytes(frame, taken, count);
       taken += count;
       if (taken == frame.length) {

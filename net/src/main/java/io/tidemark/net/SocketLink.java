@@ -231,8 +231,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   /** Null if it is all written. The first write is Netty's, which may have a handshake to end. */
   private @Nullable ChannelFuture write(Channel socket) throws IOException {
-    if (hasWritten && DirectSend.suits(queue, socket)) {
-      writingBytes = (int) queue.bytes();
+    if (hasWritten && DirectSend.suits(socket)) {
+      writingBytes = queue.sliceBytes();
       return loop.directSend().send(queue, socket, tlsContext);
     }
     tlsContext = socket.pipeline().context(SslHandler.class);

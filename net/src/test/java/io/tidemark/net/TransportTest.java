@@ -166,6 +166,26 @@ class TransportTest {
   }
 
   @Test
+  void aHeaderMayFallAnywhereNearTheEndOfARecordOrOfABulkSlice() throws Exception {
+    var random = new Random(Seed.fresh());
+    var received = new Inbox();
+    server.bulkEnv().network().listen(Plane.BULK, _ -> received);
+    Link link = send(Plane.BULK, new Inbox(), new byte[1]);
+    received.next();
+    for (int end : new int[] {16 << 10, FrameQueue.BULK_SLICE_BYTES}) {
+      for (int bytes = end - 20; bytes <= end; bytes++) {
+        List<byte[]> frames = List.of(new byte[bytes], new byte[0], new byte[3]);
+        frames.forEach(random::nextBytes);
+        client.streamEnv().loop().execute(() -> frames.forEach(link::send));
+        for (byte[] frame : frames) {
+          assertThat(Arrays.equals(received.next(), frame)).isTrue();
+        }
+      }
+    }
+    await().until(() -> on(client.streamEnv(), link::queuedBytes) == 0);
+  }
+
+  @Test
   void eachPlaneOfTheOnePortIsServedOnItsOwnLoop() throws Exception {
     Function<byte[], byte[]> threadName = _ -> Thread.currentThread().getName().getBytes(UTF_8);
     answerWith(server.streamEnv(), Plane.STREAM, threadName);

@@ -36,6 +36,7 @@ public final class SystemClock implements Clock {
       new HardwareClock(Path.of("/sys/class/rtc/rtc0/since_epoch"), this::nanos);
 
   private final StolenTime stolen = new StolenTime(Path.of("/proc/stat"));
+  private final IdleCores idle = new IdleCores(Path.of("/"));
 
   private SystemClock() {}
 
@@ -84,6 +85,11 @@ public final class SystemClock implements Clock {
   @Override
   public double stolenPerRun() {
     return stolen.perRun(nanos());
+  }
+
+  @Override
+  public boolean hasSpareCore() {
+    return idle.hasSpare(nanos());
   }
 
   private static long read(int clock) {

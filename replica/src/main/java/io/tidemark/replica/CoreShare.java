@@ -4,10 +4,11 @@ import java.time.Duration;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 
 /**
  * How many cores background work may use now. The share grows while the host has cores to spare,
- * and shrinks when that work has to wait for one, or changes wait to be applied. It stays above
+ * and shrinks when that work has to wait for one and none is idle, or changes wait to be applied. It stays above
  * twice what the stream itself takes, or a stage could never gain on a busy table. Safe on any
  * thread.
  */
@@ -22,6 +23,7 @@ final class CoreShare {
 
   private final double least;
   private final double most;
+  private final BooleanSupplier hasSpareCore;
   private final Lock lock = new ReentrantLock(true);
   private final Condition room = lock.newCondition();
   private int running;
@@ -33,7 +35,8 @@ final class CoreShare {
   private long streamNanos;
   private volatile boolean racing;
 
-  CoreShare(double least, double most) {
+  CoreShare(double least, double most, BooleanSupplier hasSpareCore) {
+    this.hasSpareCore = hasSpareCore;
     this.least = least;
     this.most = most;
     cores = least;
@@ -79,8 +82,12 @@ final class CoreShare {
       double from = nowNanos - sinceNanos > REST_NANOS ? 0 : cores;
       // A burst counts as the periods that it would have filled. Cold code comes in bursts, and at
       // the least share each would be paid for with seconds of sleep.
-      double next =
-          crowded ? 0.6 * from : from + Math.max(from, (double) ranNanos / PERIOD_NANOS) / 2;
+      double next = from + Math.max(from, (double) ranNanos / PERIOD_NANOS) / 2;
+      if (crowded) {
+        // Work also waits for memory, and behind one thread while another core is free. Idle cores
+        // are known only some periods later, so it takes them slowly.
+        next = from * (!streamLate && from > 0 && least < most && hasSpareCore.getAsBoolean() ? 1.1 : 0.6);
+      }
       double stream = (double) streamNanos / Math.max(PERIOD_NANOS, nowNanos - sinceNanos);
       cores = Math.clamp(Math.max(next, Math.min(1, 2 * stream)), least, most);
       racing = stream > LEAST;

@@ -27,18 +27,18 @@ final class Pacer {
 
   /** For a fixed share. With infinitely many cores, nothing ever waits. */
   Pacer(Env env, double cores) {
-    this(env, new CoreShare(cores, cores), new StagingAccount(1));
+    this(env, cores, cores, new StagingAccount(1));
   }
 
   /** For what the host can spare, up to so many cores. Pacers with one account share those. */
   Pacer(Env env, double mostCores, StagingAccount account) {
-    this(env, new CoreShare(Math.min(CoreShare.LEAST, mostCores), mostCores), account);
+    this(env, Math.min(CoreShare.LEAST, mostCores), mostCores, account);
   }
 
-  private Pacer(Env env, CoreShare share, StagingAccount account) {
+  private Pacer(Env env, double leastCores, double mostCores, StagingAccount account) {
     this.account = account;
     this.env = env;
-    this.share = share;
+    this.share = new CoreShare(leastCores, mostCores, env.clock()::hasSpareCore);
   }
 
   StagingAccount account() {

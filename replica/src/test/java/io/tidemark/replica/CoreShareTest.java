@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class CoreShareTest {
   private static final long MS = 1_000_000;
 
-  private final CoreShare share = new CoreShare(CoreShare.LEAST, 4);
+  private final CoreShare share = new CoreShare(CoreShare.LEAST, 4, () -> false);
 
   @Test
   void aBurstThatFoundFreeCoresIsNotPaidForAtTheLeastShare() {

@@ -23,6 +23,7 @@ class PacerTest {
 
   private long tookNanos;
   private double stolenPerRun;
+  private boolean hasSpareCore;
   private final Env env =
       new Env(
           new Clock() {
@@ -39,6 +40,11 @@ class PacerTest {
             @Override
             public double stolenPerRun() {
               return stolenPerRun;
+            }
+
+            @Override
+            public boolean hasSpareCore() {
+              return hasSpareCore;
             }
 
             @Override
@@ -93,6 +99,17 @@ class PacerTest {
     assertThat(coresUsed()).isBetween(0.4, 0.5);
     stolenPerRun = 0.3;
     assertThat(coresUsed()).as("and short of cores too").isBetween(0.2, 0.3);
+  }
+
+  @Test
+  void waitingDoesNotPassForACrowdWhileACoreIsIdleAndNoChangeWaits() {
+    budget = new Pacer(env, 0.45, new StagingAccount(1));
+    takesNanos = 2 * TASK_NANOS;
+    hasSpareCore = true;
+    stageForEver();
+    assertThat(coresUsed()).isBetween(0.4, 0.5);
+    env.every(ofMillis(5), budget::streamIsLate);
+    assertThat(coresUsed()).as("changes wait").isBetween(0.2, 0.3);
   }
 
   private double coresUsed() {

@@ -26,6 +26,14 @@ public interface Clock {
     return 0;
   }
 
+  /**
+   * Whether a core, and an eighth of all, has lately stood idle though this process was free to use
+   * it. False if that is not known, as at the first of a series of calls.
+   */
+  default boolean hasSpareCore() {
+    return false;
+  }
+
   /** Wall time, which may be wrong by any amount and may jump. It never lowers staleness. */
   long wallMillis();
 

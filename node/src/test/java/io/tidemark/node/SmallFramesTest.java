@@ -23,9 +23,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Small frames go straight to the socket, and all others through Netty's queues. */
+/** Frames go straight to the socket, and what it does not take through Netty's queues. */
 class SmallFramesTest implements Link.Receiver {
   private final BlockingQueue<byte[]> arrived = new LinkedBlockingQueue<>();
   private final List<Object> failures = new CopyOnWriteArrayList<>();
@@ -45,20 +45,20 @@ class SmallFramesTest implements Link.Receiver {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theyKeepTheirOrderWhenTheSocketFillsInTheMiddleOfOne(boolean tls, @TempDir Path dir)
+  @CsvSource({"false, STREAM, 16376", "true, STREAM, 16376", "false, BULK, 300000", "true, BULK, 300000"})
+  void theyKeepTheirOrderWhenTheSocketFillsInTheMiddleOfOne(boolean tls, Plane plane, int mostBytes, @TempDir Path dir)
       throws Exception {
     Authority.openOrCreate(dir.resolve("ca"))
         .issue(dir.resolve("tls"), "node", Grant.NODES, List.of(), Duration.ofDays(1));
     Credentials credentials = tls ? Credentials.load(dir.resolve("tls")) : null;
     try (var reader = new Transport(Address.parse("127.0.0.1:0"), credentials, failures::add);
         var sender = new Transport(null, credentials, failures::add)) {
-      reader.streamEnv().network().listen(Plane.STREAM, _ -> this);
+      reader.streamEnv().network().listen(plane, _ -> this);
       Loop loop = sender.streamEnv().loop();
       Link link =
           on(
               loop,
-              () -> sender.streamEnv().network().connect(reader.address(), Plane.STREAM, this));
+              () -> sender.streamEnv().network().connect(reader.address(), plane, this));
       loop.execute(() -> link.send(new byte[0]));
       assertThat(arrived.poll(20, SECONDS)).isEmpty();
       var random = new SplittableRandom(1);
@@ -67,7 +67,7 @@ class SmallFramesTest implements Link.Receiver {
         reader.streamEnv().loop().execute(thaw::join);
         var sent = new ArrayList<byte[]>();
         for (int pastFull = 0; pastFull < 10; ) {
-          var frame = new byte[16_376 - random.nextInt(2) * random.nextInt(16_376)];
+          var frame = new byte[mostBytes - random.nextInt(2) * random.nextInt(mostBytes)];
           random.nextBytes(frame);
           sent.add(frame);
           loop.execute(() -> link.send(frame));

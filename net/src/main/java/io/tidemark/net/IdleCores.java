@@ -78,7 +78,8 @@ final class IdleCores {
 
   private BitSet allowedCores() throws IOException {
     var allowed = new BitSet();
-    for (String range : field(root.resolve("proc/self/status"), "Cpus_allowed_list:").split(",", -1)) {
+    for (String range :
+        field(root.resolve("proc/self/status"), "Cpus_allowed_list:").split(",", -1)) {
       String[] ends = range.split("-", -1);
       allowed.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
     }

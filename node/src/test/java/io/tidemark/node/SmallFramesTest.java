@@ -45,9 +45,14 @@ class SmallFramesTest implements Link.Receiver {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, STREAM, 16376", "true, STREAM, 16376", "false, BULK, 300000", "true, BULK, 300000"})
-  void theyKeepTheirOrderWhenTheSocketFillsInTheMiddleOfOne(boolean tls, Plane plane, int mostBytes, @TempDir Path dir)
-      throws Exception {
+  @CsvSource({
+    "false, STREAM, 16376",
+    "true, STREAM, 16376",
+    "false, BULK, 300000",
+    "true, BULK, 300000"
+  })
+  void theyKeepTheirOrderWhenTheSocketFillsInTheMiddleOfOne(
+      boolean tls, Plane plane, int mostBytes, @TempDir Path dir) throws Exception {
     Authority.openOrCreate(dir.resolve("ca"))
         .issue(dir.resolve("tls"), "node", Grant.NODES, List.of(), Duration.ofDays(1));
     Credentials credentials = tls ? Credentials.load(dir.resolve("tls")) : null;
@@ -56,9 +61,7 @@ class SmallFramesTest implements Link.Receiver {
       reader.streamEnv().network().listen(plane, _ -> this);
       Loop loop = sender.streamEnv().loop();
       Link link =
-          on(
-              loop,
-              () -> sender.streamEnv().network().connect(reader.address(), plane, this));
+          on(loop, () -> sender.streamEnv().network().connect(reader.address(), plane, this));
       loop.execute(() -> link.send(new byte[0]));
       assertThat(arrived.poll(20, SECONDS)).isEmpty();
       var random = new SplittableRandom(1);

@@ -8,9 +8,9 @@ import java.util.function.BooleanSupplier;
 
 /**
  * How many cores background work may use now. The share grows while the host has cores to spare,
- * and shrinks when that work has to wait for one and none is idle, or changes wait to be applied. It stays above
- * twice what the stream itself takes, or a stage could never gain on a busy table. Safe on any
- * thread.
+ * and shrinks when that work has to wait for one and none is idle, or changes wait to be applied.
+ * It stays above twice what the stream itself takes, or a stage could never gain on a busy table.
+ * Safe on any thread.
  */
 final class CoreShare {
   /** Even a host with nothing to spare must finish a refresh. */
@@ -86,7 +86,11 @@ final class CoreShare {
       if (crowded) {
         // Work also waits for memory, and behind one thread while another core is free. Idle cores
         // are known only some periods later, so it takes them slowly.
-        next = from * (!streamLate && from > 0 && least < most && hasSpareCore.getAsBoolean() ? 1.1 : 0.6);
+        next =
+            from
+                * (!streamLate && from > 0 && least < most && hasSpareCore.getAsBoolean()
+                    ? 1.1
+                    : 0.6);
       }
       double stream = (double) streamNanos / Math.max(PERIOD_NANOS, nowNanos - sinceNanos);
       cores = Math.clamp(Math.max(next, Math.min(1, 2 * stream)), least, most);

@@ -32,8 +32,8 @@ final class ShardPlan {
   final BitSet inBuckets = new BitSet();
 
   /**
-   * Those that are only to be copied into blocks of their own: no served row was found to equal them, they are
-   * not in pages, and their keys are known to differ.
+   * Those that are only to be copied into blocks of their own: no served row was found to equal
+   * them, they are not in pages, and their keys are known to differ.
    */
   final BitSet ownRows = new BitSet();
 
@@ -105,7 +105,8 @@ final class ShardPlan {
    * no equal row, only large ones are still looked for. That leaves on average at most 0.6% of the
    * rows unshared that could have been.
    */
-  private void findEqualRows(EntryList entries, byte[] rows, Shard[] shards, Dictionary dictionary) {
+  private void findEqualRows(
+      EntryList entries, byte[] rows, Shard[] shards, Dictionary dictionary) {
     int[] indexed = IntStream.range(0, entries.size()).filter(i -> !inBuckets.get(i)).toArray();
     var sample = new int[Math.min(SAMPLE_ROWS, indexed.length)];
     Arrays.setAll(sample, i -> indexed[(int) ((long) i * indexed.length / sample.length)]);
@@ -127,7 +128,8 @@ final class ShardPlan {
       int[] which, List<Entry> entries, byte[] rows, Shard[] shards, Dictionary dictionary) {
     var reader = new ImageReader(dictionary);
     for (int first = 0; first < which.length; first += Lookahead.SHARE) {
-      int[] share = Arrays.copyOfRange(which, first, Math.min(first + Lookahead.SHARE, which.length));
+      int[] share =
+          Arrays.copyOfRange(which, first, Math.min(first + Lookahead.SHARE, which.length));
       var hashes = new long[share.length];
       Arrays.setAll(hashes, i -> entries.get(share[i]).keyHash());
       Prefetch.keys(hashes, shards);

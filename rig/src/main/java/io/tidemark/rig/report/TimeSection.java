@@ -21,7 +21,7 @@ final class TimeSection {
     PEERS("waiting for chunks, with room on its link"),
     COMMIT("with every chunk, waiting for the commit"),
     COMPUTING("with every chunk, computing"),
-    TURN("with every chunk, waiting for its budget, wave or disk"),
+    TURN("with every chunk, awaiting a core, budget, wave or disk"),
     SERVING("serving it");
 
     final String words;

@@ -43,7 +43,7 @@ class TimeSectionTest {
             "waiting for chunks, with room on its link 10.0",
             "with every chunk, waiting for the commit 4.0",
             "with every chunk, computing 2.5",
-            "with every chunk, waiting for its budget, wave or disk 7.5",
+            "with every chunk, awaiting a core, budget, wave or disk 7.5",
             "serving it 0.0",
             "then to the switch, s 14.0 40.0",
             "the last to serve: [host-3]");

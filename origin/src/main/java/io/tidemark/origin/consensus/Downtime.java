@@ -10,6 +10,7 @@ import io.tidemark.core.io.Disk;
 import io.tidemark.core.io.Env;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +42,8 @@ public final class Downtime {
   /**
    * Reads the note, which blocks.
    *
-   * @param most the longest outage to believe of a clock that is not synchronised; zero for none
+   * @param most the longest outage to believe of a clock that is not synchronised; zero for none,
+   *     and {@link ChronoUnit#FOREVER} to believe whatever it shows
    */
   public Downtime(Env env, Disk member, Duration most) {
     this.env = env;
@@ -76,9 +78,15 @@ public final class Downtime {
           wall - measured);
       return OptionalLong.of(measured);
     }
-    return most.isPositive() && Duration.ofMillis(wall - lastMillis).compareTo(most) <= 0
-        ? OptionalLong.of(wall)
-        : OptionalLong.empty();
+    return isBelieved(wall - lastMillis) ? OptionalLong.of(wall) : OptionalLong.empty();
+  }
+
+  /** A clock that is behind the log says nothing of how long the outage was. */
+  private boolean isBelieved(long outageMillis) {
+    return most.equals(ChronoUnit.FOREVER.getDuration())
+        || (most.isPositive()
+            && outageMillis >= -AGREED_MILLIS
+            && Duration.ofMillis(outageMillis).compareTo(most) <= 0);
   }
 
   /** Is told the log's time often, and writes only if that has stepped. */

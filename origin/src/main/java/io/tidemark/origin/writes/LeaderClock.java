@@ -187,7 +187,7 @@ public final class LeaderClock {
   /** Why the time is in doubt, and what ends that. Safe on any thread. */
   public String doubt() {
     return lacksDowntime
-        ? "the only origin cannot tell how long it was down, as its clock is not synchronised. Start NTP, or, if the clock is right, restart the origin with a --max-downtime that covers the outage"
+        ? "the only origin cannot tell how long it was down, as its clock is not synchronised. Start NTP, or, if the clock is right, restart the origin with a --max-downtime that covers the outage. None covers a clock that is behind the log's time"
         : "the origins' clocks disagree on how long an outage took. Set the clocks, or start another origin";
   }
 

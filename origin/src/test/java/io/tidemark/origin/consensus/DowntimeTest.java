@@ -40,6 +40,16 @@ class DowntimeTest {
   }
 
   @Test
+  void butNotOneThatIsBehindTheLogUntilItIsSet() {
+    host.clock().bootId("second");
+    host.clock().wallOffset(Duration.ofHours(-1));
+    Downtime downtime = open();
+    assertThat(downtime.endMillis(lastMillis)).isEmpty();
+    host.clock().wallOffset(Duration.ZERO);
+    assertThat(downtime.endMillis(lastMillis)).hasValue(host.clock().wallMillis());
+  }
+
+  @Test
   void andWithNoneOnlyOnceItIsSynchronised() {
     host.clock().bootId("second");
     var downtime = new Downtime(host.env(), host.disk(), Duration.ZERO);

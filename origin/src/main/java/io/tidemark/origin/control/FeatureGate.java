@@ -16,8 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -62,6 +65,11 @@ public final class FeatureGate {
   private final Supplier<Collection<String>> voters;
   private final Function<String, @Nullable OriginHealth> standings;
   private final Queue<Orphan> orphans = new ConcurrentLinkedQueue<>();
+
+  /** The dropped logs whose every orphan this process knows. */
+  private final Set<UUID> bequeathed = ConcurrentHashMap.newKeySet();
+
+  private volatile Supplier<List<UUID>> dropped = List::of;
   private volatile Supplier<Stream<FeatureGate>> others = Stream::empty;
   private volatile Supplier<List<TableServer>> servers = List::of;
   private volatile Supplier<List<TableServer>> callers = List::of;
@@ -101,10 +109,10 @@ public final class FeatureGate {
   }
 
   /** For a table that is being dropped. Its hosts may yet load another of its name. */
-  public void leaveNodesToOthers() {
+  public void leaveNodesToOthers(UUID log) {
     for (String feature : offered()) {
       List<String> older =
-          knownToLackHere(feature, /* countsHosts= */ true)
+          lackingHere(feature).stream()
               .filter(name -> !voters.get().contains(name))
               .toList();
       all()
@@ -113,6 +121,14 @@ public final class FeatureGate {
             older.forEach(name -> heir.orphans.add(new Orphan(name, feature, now)));
           });
     }
+    if (hasListened(Sighting.SILENCE) && !mayMissNodesHere()) {
+      all().forEach(heir -> heir.bequeathed.add(log));
+    }
+  }
+
+  /** Names the logs of the tables that were ever dropped. It is enough to tell one gate. */
+  public void asksOfDrops(Supplier<List<UUID>> logs) {
+    dropped = logs;
   }
 
   private boolean isUpgraded(Orphan orphan) {
@@ -319,9 +335,16 @@ public final class FeatureGate {
   }
 
   private boolean mayMissNodes() {
-    return all()
-        .anyMatch(
-            gate -> !gate.state.departures().areAllKnown() && !gate.hasListened(HEARD_WITHIN));
+    return all().anyMatch(FeatureGate::mayMissNodesHere) || all().anyMatch(FeatureGate::mayMissOrphans);
+  }
+
+  private boolean mayMissNodesHere() {
+    return !state.departures().areAllKnown() && !hasListened(HEARD_WITHIN);
+  }
+
+  /** Nothing says who held a table that was dropped before this process listened. */
+  private boolean mayMissOrphans() {
+    return !hasListened(HEARD_WITHIN) && !bequeathed.containsAll(dropped.get());
   }
 
   private List<String> offered() {

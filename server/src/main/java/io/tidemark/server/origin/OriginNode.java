@@ -335,7 +335,7 @@ public final class OriginNode implements RunningNode {
           () -> {
             tableCount.decrementAndGet();
             routes.close();
-            of.features().leaveNodesToOthers();
+            of.features().leaveNodesToOthers(table.logId());
             if (tables.remove(table.name(), served)) {
               host.http().metrics().remove(table.name());
             }

@@ -122,6 +122,9 @@ final class ServedTable {
         () -> !takesBuilds && !awaitsRestore && !origin.state().hasVersions();
     origin.features().decideWith(() -> all.stream().map(each -> each.origin.features()));
     Consensus consensus = origin.consensus();
+    if (table == null) {
+      origin.features().asksOfDrops(() -> consensus.group().directory().dropped());
+    }
     ControlState state = origin.state();
     CommandSender proposer = origin.proposer();
     OriginVersions versions = origin.versions();

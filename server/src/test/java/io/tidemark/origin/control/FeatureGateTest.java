@@ -287,7 +287,8 @@ class FeatureGateTest {
     var its =
         new FeatureGate(other.state, () -> other.watch.survey(), voters::keySet, this::standing);
     gate.decideWith(() -> Stream.of(its));
-    gate.leaveNodesToOthers();
+    its.asksOfDrops(() -> List.of(Story.LOG));
+    gate.leaveNodesToOthers(Story.LOG);
     other.run(Duration.ofMinutes(9));
     assertThat(its.due()).isEmpty();
     if (upgraded) {
@@ -297,6 +298,32 @@ class FeatureGateTest {
     } else {
       other.run(Duration.ofMinutes(2));
     }
+    assertThat(its.due()).containsExactly(ENABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before this process", "in the replay of the log", "just now"})
+  void aDropHoldsItBackForTenMinutesUnlessTheTablesHostsAreKnown(String when) {
+    var other = new Story(0);
+    var its =
+        new FeatureGate(other.state, () -> other.watch.survey(), voters::keySet, this::standing);
+    its.asksOfDrops(() -> List.of(Story.LOG));
+    story.actors.get("sub-3").nodeInfo = NEW;
+    story.run(Duration.ofSeconds(2));
+    var unheard = new Story(0);
+    FeatureGate dropped =
+        when.equals("just now")
+            ? gate
+            : new FeatureGate(
+                unheard.state, () -> unheard.watch.survey(), voters::keySet, this::standing);
+    if (!when.equals("before this process")) {
+      dropped.decideWith(() -> Stream.of(its));
+      dropped.leaveNodesToOthers(Story.LOG);
+    }
+
+    other.run(Duration.ofMinutes(9));
+    assertThat(its.due()).hasSize(when.equals("just now") ? 1 : 0);
+    other.run(Duration.ofMinutes(2));
     assertThat(its.due()).containsExactly(ENABLE);
   }
 

@@ -205,6 +205,92 @@ class RecoveryRefusalsTest extends TableStory {
     assertThat(value(origin, "copy")).isNull();
   }
 
+  @ParameterizedTest(name = "restored in between: {0}")
+  @ValueSource(booleans = {false, true})
+  void aCopyBesideTheLiveTableNeedsItsErasures(boolean restored) throws IOException {
+    create("t");
+    Path night = backUp("--table", "t");
+    if (restored) {
+      loseTheOrigin();
+      run("restore", "--from", night);
+    }
+    run("restore", "--from", night, "--as", "early");
+    erase("t", "j");
+    Path older = backUp("--table", "t", "--only-erasures");
+    erase("t", "k");
+
+    assertThat(refusal("restore", "--from", night, "--as", "copy"))
+        .contains("this cluster's table has an erasure");
+    assertThat(refusal("restore", "--from", night, "--as", "copy", "--erasures", older))
+        .contains("nor that list");
+    assertThat(run("table", "list").out()).doesNotContain("copy");
+
+    Path list = backUp("--table", "t", "--only-erasures");
+    run("restore", "--from", night, "--as", "copy", "--erasures", list);
+    assertThat(value(origin, "copy")).isNull();
+    erase("t", "later");
+    assertThat(run("restore", "--from", night, "--as", "copy", "--erasures", list).out())
+        .contains("already restored");
+  }
+
+  @Test
+  void anotherTableOfTheSameNameHoldsUpNoRestore() throws IOException {
+    create("t");
+    Path night = backUp("--table", "t");
+    run("table", "drop", "t", "--yes");
+    create("t");
+    erase("t", "k");
+    run("restore", "--from", night, "--as", "beside");
+    run("table", "drop", "t", "--yes");
+    run("restore", "--from", night);
+    assertThat(List.of(value(origin, "beside"), value(origin, "t"))).containsOnly("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"here", "in an heir", "by the newest lists"})
+  void aDroppedTableIsNotRestoredWithoutItsErasures(String where) throws IOException {
+    create("t", "other");
+    Path night = backUp("--table", "t");
+    erase("t", "k");
+    Path list = backUp("--table", "t", "--only-erasures");
+    run("table", "drop", "t", "--yes");
+    Path later = backUp("--all-tables");
+    if (!where.equals("here")) {
+      loseTheOrigin();
+    }
+    if (where.equals("by the newest lists")) {
+      assertThat(refusal("restore", "--from", night, "--erasures", later)).contains("table t");
+    } else {
+      if (where.equals("in an heir")) {
+        run("restore", "--from", later);
+      }
+      assertThat(refusal("restore", "--from", night)).contains("dropped had an erasure");
+      assertThat(refusal("restore", "--from", night, "--as", "copy")).contains("dropped had");
+    }
+    run("restore", "--from", night, "--erasures", list);
+    assertThat(value(origin, "t")).isNull();
+  }
+
+  @Test
+  void theRestoreOfAStandbysBackupSaysWhatItsWritesWaitFor() throws IOException {
+    create("t");
+    Path night = dir.resolve("night");
+    try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
+      done(standby.run("table", "create", "t", "--no-builds", "--await-restore"));
+      done(standby.run("follow", "--from", origin.url(), "--table", "t", "--until-end"));
+      done(standby.run("backup", "--table", "t", "--to", night));
+    }
+    erase("t", "j");
+    assertThat(refusal("restore", "--from", night, "--as", "copy")).contains("has an erasure");
+    loseTheOrigin();
+
+    assertThat(run("restore", "--from", night).out())
+        .contains("only after `tidemark sources retire tidemark.followed --table t`");
+    run("sources", "retire", "tidemark.followed", "--table", "t");
+    put("t", "new");
+    assertThat(value(origin, "t")).isEqualTo("new");
+  }
+
   @Test
   void aRestoreOfNamedTablesKeepsTheDropsOfAllOthers() throws IOException {
     create("t", "gone");

@@ -2,6 +2,7 @@ package io.tidemark.cli.backup;
 
 import io.tidemark.api.erasure.ErasureList;
 import io.tidemark.api.status.Drops;
+import io.tidemark.api.write.Copy;
 import io.tidemark.cli.StorePaths;
 import io.tidemark.cli.TablesAction;
 import io.tidemark.client.RefusedException;
@@ -17,6 +18,7 @@ import io.tidemark.transfer.backup.BackupSet;
 import io.tidemark.transfer.backup.DropTransfer;
 import io.tidemark.transfer.backup.ErasureTransfer;
 import io.tidemark.transfer.backup.GivenErasures;
+import io.tidemark.transfer.backup.Namesakes;
 import io.tidemark.transfer.backup.Restoration;
 import io.tidemark.transfer.backup.Seeding;
 import io.tidemark.transfer.backup.Survivors;
@@ -139,7 +141,7 @@ public final class RestoreCommand extends TablesAction {
 
   /** Checks every table before it restores any. */
   private int restoreSet(BackupSet set) throws IOException {
-    Drops since = erasures == null ? Drops.NONE : BackupSet.dropsIn(erasures);
+    Drops since = dropsSince();
     List<TableName> tables = cluster.tables().isEmpty() ? undropped(set, since) : chosenTables();
     if (as != null && tables.size() != 1) {
       throw usage("--as needs one --table");
@@ -179,14 +181,16 @@ public final class RestoreCommand extends TablesAction {
     if (dryRun) {
       return;
     }
+    for (Source source : forgetErasures ? List.<Source>of() : sources) {
+      askNamesakes(source);
+    }
     for (Source source : sources) {
       createIfMissing(source.checked.backup().spec(), /* awaitRestore= */ true);
     }
     for (Source source : forgetErasures ? List.<Source>of() : sources) {
       Backup backup = source.checked.backup();
       try (Origins origins = cluster.connect(target(backup.spec()))) {
-        // A table that has begun cannot take another list.
-        if (Seeding.formerLog(origins).isEmpty() && !Seeding.isInUse(origins, backup.spec())) {
+        if (!hasBegun(origins, backup)) {
           Survivors.requireErasures(
               noSubscribers ? Survivors.heard(origins) : Survivors.all(origins, this::progress),
               backup,
@@ -194,6 +198,43 @@ public final class RestoreCommand extends TablesAction {
         }
       }
     }
+  }
+
+  private static boolean isOfStandby(Backup backup) {
+    return backup.cursors().sources().stream()
+        .anyMatch(source -> source.name().equals(Copy.SOURCE) && !source.retired());
+  }
+
+  /** A table that has begun cannot take another list. */
+  private static boolean hasBegun(Origins table, Backup backup) {
+    return Seeding.formerLog(table).isPresent() || Seeding.isInUse(table, backup.spec());
+  }
+
+  /** Before the table is created, so that a refusal leaves none. */
+  private void askNamesakes(Source source) throws IOException {
+    Backup backup = source.checked.backup();
+    TableName name = target(backup.spec());
+    if (cluster.tableSpecs().stream().anyMatch(each -> each.name().equals(name.value()))) {
+      try (Origins origins = cluster.connect(name)) {
+        if (hasBegun(origins, backup)) {
+          return;
+        }
+      }
+    }
+    var dropped = new ArrayList<>(dropsSince().erasures());
+    try (Origins origins = cluster.connectToCluster()) {
+      dropped.addAll(DropTransfer.read(origins).erasures());
+    }
+    Namesakes.requireErasuresOfDropped(dropped, backup, source.given);
+    if (!name.value().equals(backup.spec().name())) {
+      try (Origins origins = cluster.connect(new TableName(backup.spec().name()))) {
+        Namesakes.requireErasuresOfLive(origins, backup, source.given);
+      }
+    }
+  }
+
+  private Drops dropsSince() throws IOException {
+    return erasures == null ? Drops.NONE : BackupSet.dropsIn(erasures);
   }
 
   private List<TableName> undropped(BackupSet set, Drops since) throws IOException {
@@ -239,7 +280,7 @@ public final class RestoreCommand extends TablesAction {
     return new Drops(
         drops.logs().stream().filter(log -> !logs.contains(log)).toList(),
         drops.names().stream().filter(name -> !named.contains(new TableName(name))).toList(),
-        drops.features());
+        drops.features()).with(drops.erasures());
   }
 
   private void restoreDrops(Drops drops) throws IOException {
@@ -417,12 +458,16 @@ public final class RestoreCommand extends TablesAction {
       List<TableFile> table = List.of(TableFile.of(checked.rows(), null));
       boolean now = Seeding.run(origins, plan, backup, table, this::progress);
       fields.put("already_restored", !now);
+      String flag = name.isDefault() ? "" : " --table " + name;
       return new Result(
           fields,
           (now ? "Restored " : "This cluster was already restored from ")
               + summary
-              + " It takes writes. `tidemark adopt%s` moves the former log's subscribers to it."
-                  .formatted(name.isDefault() ? "" : " --table " + name));
+              + (isOfStandby(backup)
+                  ? " It is of a standby, so it takes writes only after `tidemark sources retire %s%s`."
+                      .formatted(Copy.SOURCE, flag)
+                  : " It takes writes.")
+              + " `tidemark adopt%s` moves the former log's subscribers to it.".formatted(flag));
     }
   }
 }

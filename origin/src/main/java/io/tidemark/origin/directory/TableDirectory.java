@@ -1,5 +1,6 @@
 package io.tidemark.origin.directory;
 
+import io.tidemark.api.erasure.LastErasure;
 import io.tidemark.core.Point;
 import io.tidemark.core.TableName;
 import io.tidemark.core.codec.Decoder;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *     and of the latest tickets that have ended
  * @param dropped the logs of the latest tables that were dropped, which nodes may therefore delete
  * @param droppedNames their names, unless used again since. No host waits for those
+ * @param erasures the last of each such log that had any. No entry's outcome depends on them, so
+ *     they need no feature
  */
 public record TableDirectory(
     long created,
@@ -33,9 +36,10 @@ public record TableDirectory(
     Map<Long, RateLimits> limits,
     List<UUID> requests,
     List<UUID> dropped,
-    List<TableName> droppedNames) {
+    List<TableName> droppedNames,
+    List<LastErasure> erasures) {
   public static final TableDirectory EMPTY =
-      new TableDirectory(0, List.of(), Map.of(), List.of(), List.of(), List.of());
+      new TableDirectory(0, List.of(), Map.of(), List.of(), List.of(), List.of(), List.of());
 
   private static final int IDS_KEPT = 10_000;
 
@@ -73,18 +77,18 @@ public record TableDirectory(
     return switch (command) {
       case DirectoryCommand.Create create ->
           requests.contains(create.id()) ? this : add(create, point);
-      case DirectoryCommand.Drop(UUID logId) ->
+      case DirectoryCommand.Drop drop ->
           tables.stream()
-              .filter(table -> table.logId().equals(logId))
+              .filter(table -> table.logId().equals(drop.logId()))
               .findFirst()
-              .map(this::without)
+              .map(table -> without(table, drop.erasure()))
               .orElse(this);
       case DirectoryCommand.Limit limit -> limit(limit);
       case DirectoryCommand.RestoreDrops earlier -> after(earlier);
       case DirectoryCommand.Ticketed under -> apply(under.command(), point);
       case DirectoryCommand.EndTicket(UUID ticket) ->
           new TableDirectory(
-              created, tables, limits, appended(requests, ticket), dropped, droppedNames);
+              created, tables, limits, appended(requests, ticket), dropped, droppedNames, erasures);
       case DirectoryCommand.Beat _ -> this;
     };
   }
@@ -108,7 +112,8 @@ public record TableDirectory(
         limitsWith(number, create.limits()),
         appended(requests, create.id()),
         dropped,
-        droppedNames.stream().filter(name -> !name.equals(create.name())).toList());
+        droppedNames.stream().filter(name -> !name.equals(create.name())).toList(),
+ erasures);
   }
 
   private static <T> List<T> appended(List<T> ids, T next) {
@@ -116,7 +121,7 @@ public record TableDirectory(
         .toList();
   }
 
-  private TableDirectory without(TableDefinition gone) {
+  private TableDirectory without(TableDefinition gone, @Nullable LastErasure erasure) {
     List<TableDefinition> left = tables.stream().filter(table -> !table.equals(gone)).toList();
     return new TableDirectory(
         created,
@@ -124,7 +129,8 @@ public record TableDirectory(
         limitsWith(gone.number(), RateLimits.NONE),
         requests,
         appended(dropped, gone.logId()),
-        appended(droppedNames, gone.name()));
+        appended(droppedNames, gone.name()),
+ erasure == null ? erasures : appended(erasures, erasure));
   }
 
   /** No table that exists is touched, and this cluster's own drops are the last to be forgotten. */
@@ -138,7 +144,8 @@ public record TableDirectory(
         latest(earlier.logs().stream().filter(log -> !live.contains(log)), dropped),
         latest(
             earlier.names().stream().filter(name -> !name.isDefault() && get(name).isEmpty()),
-            droppedNames));
+            droppedNames),
+        latest(earlier.erasures().stream(), erasures));
   }
 
   private static <T> List<T> latest(Stream<T> earlier, List<T> own) {
@@ -159,7 +166,7 @@ public record TableDirectory(
             Objects.requireNonNullElse(limit.table(), limitsOf(number).table()),
             Objects.requireNonNullElse(limit.writer(), limitsOf(number).writer()));
     return new TableDirectory(
-        created, tables, limitsWith(number, next), requests, dropped, droppedNames);
+        created, tables, limitsWith(number, next), requests, dropped, droppedNames, erasures);
   }
 
   private Map<Long, RateLimits> limitsWith(long number, RateLimits next) {
@@ -178,6 +185,7 @@ public record TableDirectory(
     out.values(4, requests, (id, bytes) -> bytes.uuid(id));
     out.values(5, dropped, (id, bytes) -> bytes.uuid(id));
     out.strings(6, droppedNames.stream().map(TableName::value).toList());
+    out.messages(7, erasures, LastErasure::write);
   }
 
   static TableDirectory read(FieldReader in) {
@@ -189,6 +197,7 @@ public record TableDirectory(
         limits,
         in.values(4, Decoder::uuid),
         in.values(5, Decoder::uuid),
-        in.strings(6).stream().map(TableName::read).toList());
+        in.strings(6).stream().map(TableName::read).toList(),
+ in.messages(7, LastErasure::read));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.routes;
 
+import io.tidemark.api.erasure.LastErasure;
 import io.tidemark.api.status.Drops;
 import io.tidemark.api.status.TableList;
 import io.tidemark.client.http.HttpDirectory;
@@ -19,12 +20,14 @@ import io.tidemark.origin.directory.DirectoryCommand;
 import io.tidemark.origin.directory.RateLimits;
 import io.tidemark.origin.directory.TableDefinition;
 import io.tidemark.origin.directory.TableDirectory;
+import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.member.NamedTables;
 import io.tidemark.origin.member.Origin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -296,9 +299,18 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
             "another_table",
             "the table %s has another log than %s: nothing was dropped".formatted(name, log));
       }
-      change(request, new DirectoryCommand.Drop(log));
+      change(request, new DirectoryCommand.Drop(log, named.get(name).flatMap(table -> lastErasure(name, log, table)).orElse(null)));
     }
     return Response.json(Json.object("dropped", name.value(), "log_id", log.toString()));
+  }
+
+  private static Optional<LastErasure> lastErasure(TableName name, UUID log, Origin table) {
+    Consensus own = table.consensus();
+    // A table that cannot catch up must still be dropped.
+    own.current().exceptionally(_ -> null).join();
+    RestorePoint seed = own.seed();
+    return LastErasure.of(
+        name.value(), log, seed == null ? null : seed.formerLog(), own.cursors(0));
   }
 
   private Response drops(Request request) {
@@ -308,7 +320,8 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
         new Drops(
             now.dropped(),
             now.droppedNames().stream().filter(request::mayUse).map(TableName::value).toList(),
-            now.dropped().isEmpty() ? List.of() : defaultTable.state().features()));
+            now.dropped().isEmpty() ? List.of() : defaultTable.state().features())
+            .with(now.erasures().stream().filter(last -> request.mayUse(new TableName(last.table()))).toList()));
   }
 
   private Response restoreDrops(Request request) throws IOException {
@@ -321,10 +334,11 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     if (earlier == null) {
       throw ApiException.badRequest("the body must have the lists `logs` and `names`");
     }
+    earlier.erasures().forEach(last -> Request.tableNamed(last.table()));
     change(
         request,
         new DirectoryCommand.RestoreDrops(
-            earlier.logs(), earlier.names().stream().map(Request::tableNamed).toList()));
+            earlier.logs(), earlier.names().stream().map(Request::tableNamed).toList(), earlier.erasures()));
     return drops(request);
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.transfer.backup;
 
 import io.tidemark.api.erasure.ErasureList;
+import io.tidemark.api.erasure.LastErasure;
 import io.tidemark.api.seed.AdoptionCost;
 import io.tidemark.client.http.Call;
 import io.tidemark.client.http.Origins;
@@ -48,32 +49,43 @@ public final class Survivors {
    * @param given those that the operator has named
    */
   public static void requireErasures(AdoptionCost heard, Backup backup, List<GivenErasures> given) {
-    List<ErasureList> lists =
-        given.stream().map(GivenErasures::list).filter(Objects::nonNull).toList();
-    for (AdoptionCost.Erasure erasure : heard.erasures()) {
-      // One at position 0 came with a restore. Only the operator knows which list has those.
-      boolean inherited = erasure.position() == 0 && !lists.isEmpty();
-      if (!inherited
-          && !isIn(erasure, backup)
-          && lists.stream().noneMatch(list -> isIn(erasure, list))) {
-        throw new Failure(
-            "erased keys of the table %s could come back: the subscriber %s has applied an erasure, at position %d, that %s. Give --erasures a backup or list from the origins that was taken since. If there is none, add --forget-erasures, and erase those keys again"
-                .formatted(
-                    backup.spec().name(),
-                    erasure.subscriber(),
-                    erasure.position(),
-                    given.isEmpty()
-                        ? "this backup lacks"
-                        : "neither this backup nor that list is known to have"));
-      }
+    for (AdoptionCost.Erasure each : heard.erasures()) {
+      require(
+          new LastErasure(
+              backup.spec().name(), each.logId(), null, each.position(), each.history()),
+          "the subscriber %s has applied".formatted(each.subscriber()),
+          backup,
+          given);
     }
   }
 
-  private static boolean isIn(AdoptionCost.Erasure erasure, Backup backup) {
+  /** {@code witness} is what comes before "an erasure" in the refusal. */
+  static void require(
+      LastErasure erasure, String witness, Backup backup, List<GivenErasures> given) {
+    List<ErasureList> lists =
+        given.stream().map(GivenErasures::list).filter(Objects::nonNull).toList();
+    // One at position 0 came with a restore. Only the operator knows which list has those.
+    boolean inherited = erasure.position() == 0 && !lists.isEmpty();
+    if (!inherited
+        && !isIn(erasure, backup)
+        && lists.stream().noneMatch(list -> isIn(erasure, list))) {
+      throw new Failure(
+          "erased keys of the table %s could come back: %s an erasure, at position %d, that %s. Give --erasures a backup or list from the origins that was taken since. If there is none, add --forget-erasures, and erase those keys again"
+              .formatted(
+                  backup.spec().name(),
+                  witness,
+                  erasure.position(),
+                  given.isEmpty()
+                      ? "this backup lacks"
+                      : "neither this backup nor that list is known to have"));
+    }
+  }
+
+  private static boolean isIn(LastErasure erasure, Backup backup) {
     return isIn(erasure, backup.logId(), backup.history(), backup.position());
   }
 
-  private static boolean isIn(AdoptionCost.Erasure erasure, ErasureList list) {
+  private static boolean isIn(LastErasure erasure, ErasureList list) {
     var noted = list.erasureHistory();
     ErasureList.Followed copied = list.followed();
     HeldState start = noted.restored();
@@ -92,7 +104,7 @@ public final class Survivors {
   }
 
   private static boolean isIn(
-      AdoptionCost.Erasure erasure, UUID log, EpochHistory history, long position) {
+      LastErasure erasure, UUID log, EpochHistory history, long position) {
     // A host's history may end before the cursors by which it knows of the erasure.
     EpochHistory applied = erasure.history().reaching(0, erasure.position());
     return erasure.logId().equals(log)

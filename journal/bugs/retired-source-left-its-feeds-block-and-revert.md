@@ -10,4 +10,6 @@
 
 **Test.** `BlocksTest.aFeedsNameCoversItsRetiredSources` and the two after it, and `RevertTest.aFeedsNameCoversASourceThatWasRetired`.
 
-**Cost.** It waits for `release-5-1`, and a source that was retired before is not remembered. Nor is one that was retired at the primary, on a standby. Up to 10,000 names a table.
+**Cost.** It waits for `release-5-1`, and a source that was retired before is not remembered, as `block-misses-a-source-retired-under-050` shows: 0.5.0 kept no trace of its feed, and its name need not tell. Up to 10,000 names a table.
+
+**On a standby** a source that was retired at the primary was missed at first, as this page noted. A copy's retirements and a standby's seed now name the feed too. See `ChainTest.aBlockOfItsFeedStillCoversItAfterATakeover`, and the script `block-misses-a-source-retired-at-the-primary`.

@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.client.Review;
@@ -111,6 +112,26 @@ class ChainTest {
     feed(first, 1);
     level(second, first);
     assertThat(isRetired(second)).isFalse();
+  }
+
+  @Test
+  void aBlockOfItsFeedStillCoversItAfterATakeover() throws IOException {
+    declare(first);
+    feed(first, 0);
+    try (var chained = new OneOrigin(dir.resolve("chained"));
+        var later = new OneOrigin(dir.resolve("later"))) {
+      level(chained, second);
+      ok(first.run("sources", "retire", "s"));
+      level(second, first);
+      level(chained, second);
+      level(later, first);
+
+      for (OneOrigin standby : List.of(second, chained, later)) {
+        ok(standby.run("sources", "retire", "tidemark.followed"));
+        ok(standby.run("writers", "block", "f"));
+        assertThatThrownBy(() -> feed(standby, 1)).hasMessageContaining("blocked");
+      }
+    }
   }
 
   @Test

@@ -124,7 +124,7 @@ record FollowedState(CapturedState captured, String cut) {
     }
   }
 
-  /** Keeps only what copies keep current: not a source's feed or unusable records. */
+  /** Keeps only what copies keep current: not a source's present feed or unusable records. */
   private static Cursors.Source copied(Cursors.Source source) {
     return new Cursors.Source(
         source.name(),
@@ -134,7 +134,7 @@ record FollowedState(CapturedState captured, String cut) {
         0,
         source.retired(),
         Copy.copied(source.mark()),
-        "",
+        source.retired() ? source.feed() : "",
         List.of(),
         source.past());
   }

@@ -58,11 +58,11 @@ final class Reaches {
         || !retirements(look.sources(), through).isEmpty();
   }
 
-  private List<String> retirements(List<Upstream.Source> sources, long through) {
+  private List<Copy.Retired> retirements(List<Upstream.Source> sources, long through) {
     return sources.stream()
         .filter(source -> source.retired() && source.position() <= through)
-        .map(Upstream.Source::name)
-        .filter(name -> !retired.contains(name) && !name.equals(Copy.SOURCE))
+        .filter(source -> !retired.contains(source.name()) && !source.name().equals(Copy.SOURCE))
+        .map(source -> new Copy.Retired(source.name(), source.retiredFrom()))
         .toList();
   }
 
@@ -71,11 +71,11 @@ final class Reaches {
    *
    * @param later the sources as of that position or a later one
    */
-  List<String> takeRetired(List<Upstream.Source> later, long through) {
+  List<Copy.Retired> takeRetired(List<Upstream.Source> later, long through) {
     later.stream().filter(each -> !each.retired()).forEach(each -> retired.remove(each.name()));
-    List<String> names = retirements(later, through);
-    retired.addAll(names);
-    return names;
+    List<Copy.Retired> news = retirements(later, through);
+    news.forEach(each -> retired.add(each.source()));
+    return news;
   }
 
   private boolean isContactDue() {

@@ -8,6 +8,7 @@ import io.tidemark.core.source.Cursors;
 import io.tidemark.core.source.SourcePast;
 import io.tidemark.core.source.TakeoverStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public record Copy(
     boolean allowsDoubles,
     @Nullable List<TakeoverStatus> standings,
     List<Cursors.Writer> writers,
-    List<String> retired) {
+    List<Retired> retired) {
   public static final String SOURCE = "tidemark.followed";
 
   /**
@@ -113,6 +114,29 @@ public record Copy(
     }
   }
 
+  /**
+   * A source that was retired in the other cluster.
+   *
+   * @param feed that it was retired from, whose name still covers it; or empty
+   */
+  public record Retired(String source, String feed) {
+    /** The feeds have a field of their own, as release 0.5.0 knows only the sources. */
+    public static void write(List<Retired> all, FieldWriter out, int sources, int feeds) {
+      out.strings(sources, all.stream().map(Retired::source).toList());
+      out.messages(
+          feeds,
+          all.stream().filter(each -> !each.feed.isEmpty()).toList(),
+          (each, to) -> to.string(1, each.source).string(2, each.feed));
+    }
+
+    public static List<Retired> read(FieldReader in, int sources, int feeds) {
+      Map<String, String> former = in.map(feeds, each -> each.string(2));
+      return in.strings(sources).stream()
+          .map(source -> new Retired(source, former.getOrDefault(source, "")))
+          .toList();
+    }
+  }
+
   /** Whether it is a followed file's. The others are those of runs, and lists that lead to both. */
   public static boolean isOfFile(Cursors.Bookmark bookmark) {
     return bookmark.name().startsWith(Bookmark.OF_FILE);
@@ -137,10 +161,9 @@ public record Copy(
     out.messages(5, sources, Reach::write).values(6, writes, Write::encode);
     out.messages(7, bookmarks, Cursors.Bookmark::write).bool(8, allowsDoubles);
     out.message(9, standings, (all, to) -> to.messages(1, all, TakeoverStatus::write));
-    out.messages(10, writers, Cursors.Writer::write)
-        .strings(11, retired)
-        .uints(12, Write.timeSteps(writes))
-        .strings(13, Write.writers(writes));
+    out.messages(10, writers, Cursors.Writer::write);
+    Retired.write(retired, out, 11, 14);
+    out.uints(12, Write.timeSteps(writes)).strings(13, Write.writers(writes));
   }
 
   public static Copy fromBytes(byte[] bytes) {
@@ -157,6 +180,6 @@ public record Copy(
         in.bool(8),
         in.optionalMessage(9, all -> all.messages(1, TakeoverStatus::read)),
         in.messages(10, Cursors.Writer::read),
-        in.strings(11));
+        Retired.read(in, 11, 14));
   }
 }

@@ -428,6 +428,10 @@ final class Applier implements Ledger.Output, WriterQueues.Applied {
     return ledger.hasTimestampNumbers(tag);
   }
 
+  synchronized String formerFeedOf(String source) {
+    return ledger.formerFeedOf(source);
+  }
+
   synchronized Set<String> sourcesOfFeed(String name) {
     return ledger.sourcesOfFeed(name);
   }

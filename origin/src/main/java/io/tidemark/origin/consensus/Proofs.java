@@ -67,6 +67,11 @@ public final class Proofs {
     return applier.hasTimestampNumbers(tag);
   }
 
+  /** See {@link io.tidemark.origin.ledger.Ledger#formerFeedOf}. */
+  public String formerFeedOf(String source) {
+    return applier.formerFeedOf(source);
+  }
+
   /** See {@link io.tidemark.origin.ledger.Ledger#sourcesOfFeed}. */
   public Set<String> sourcesOfFeed(String name) {
     return applier.sourcesOfFeed(name);

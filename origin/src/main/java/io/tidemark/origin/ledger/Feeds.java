@@ -80,7 +80,7 @@ public final class Feeds {
     keepsFormerFeeds = keeps;
   }
 
-  private void noteFormer(String source, String feed) {
+  void noteFormer(String source, String feed) {
     if (keepsFormerFeeds && !source.equals(feed)) {
       formerFeeds.putLast(source, feed);
       if (formerFeeds.size() > RETIREMENTS_KEPT) {

@@ -1,5 +1,6 @@
 package io.tidemark.origin.ledger;
 
+import io.tidemark.api.write.Copy;
 import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
@@ -75,8 +76,12 @@ final class Handover {
    * Retires sources as the followed cluster has. One that is in a feed, or has been read here,
    * stays: its connector may have moved, and staleness must go on covering it.
    */
-  void retire(List<String> names, Sources sources, Feeds feeds, Consumer<String> moved) {
-    for (String name : names) {
+  void retire(List<Copy.Retired> all, Sources sources, Feeds feeds, Consumer<String> moved) {
+    for (Copy.Retired there : all) {
+      String name = there.source();
+      if (!there.feed().isEmpty() && feeds.feedOf(name).isEmpty()) {
+        feeds.noteFormer(name, there.feed());
+      }
       if (sources.has(name)
           && !hasFeed(name)
           && feeds.feedOf(name).isEmpty()

@@ -96,7 +96,7 @@ public sealed interface IdempotencyKey {
       boolean allowsDoubles,
       @Nullable List<TakeoverStatus> standings,
       long startsBy,
-      List<String> retired,
+      List<Copy.Retired> retired,
       List<Cursors.Writer> writers)
       implements IdempotencyKey {
     boolean hasChanges() {
@@ -193,7 +193,8 @@ public sealed interface IdempotencyKey {
     out.message(1, c.own, IdempotencyKey::writeOffsets).messages(2, c.sources, Copy.Reach::write);
     out.messages(3, c.bookmarks, Cursors.Bookmark::write).bool(4, c.allowsDoubles);
     out.message(5, c.standings, (all, to) -> to.messages(1, all, TakeoverStatus::write));
-    out.uint(6, c.startsBy).strings(7, c.retired).messages(8, c.writers, Cursors.Writer::write);
+    Copy.Retired.write(c.retired, out.uint(6, c.startsBy), 7, 9);
+    out.messages(8, c.writers, Cursors.Writer::write);
   }
 
   private static Copied readCopied(FieldReader in) {
@@ -204,7 +205,7 @@ public sealed interface IdempotencyKey {
         in.bool(4),
         in.optionalMessage(5, all -> all.messages(1, TakeoverStatus::read)),
         in.uint(6),
-        in.strings(7),
+        Copy.Retired.read(in, 7, 9),
         in.messages(8, Cursors.Writer::read));
   }
 }

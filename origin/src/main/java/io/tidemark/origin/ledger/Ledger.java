@@ -771,6 +771,11 @@ public final class Ledger {
     return feeds.lastRetirement(names);
   }
 
+  /** The feed that a source was retired from; empty if there is none. */
+  public String formerFeedOf(String source) {
+    return feeds.formerFeedOf(source);
+  }
+
   /** With those that were retired from it, even if the feed has ended. */
   public Set<String> sourcesOfFeed(String name) {
     return feeds.coveredBy(name);

@@ -47,7 +47,7 @@ final class PositionalIdempotencyKey {
             in.bool(),
             in.optional(each -> each.list(TakeoverStatus::decode)),
             in.varint(),
-            in.list(Decoder::string),
+            in.list(each -> new Copy.Retired(each.string(), "")),
             List.of());
       }
       default -> throw new MalformedException("unknown kind of claim");

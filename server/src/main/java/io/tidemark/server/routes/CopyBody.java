@@ -47,8 +47,11 @@ final class CopyBody {
           Copy.isPlace(bookmark) || !Copy.isOfFile(bookmark), "ends a followed file's bookmark");
       require(bookmark.note().length() <= Bookmark.NOTE_BYTES, "has too long a note");
     }
-    for (String source : copy.retired()) {
-      require(!WriteBody.checkedName("source", source).equals(Copy.SOURCE), "retires the follower");
+    for (Copy.Retired there : copy.retired()) {
+      require(!WriteBody.checkedName("source", there.source()).equals(Copy.SOURCE), "retires the follower");
+      if (!there.feed().isEmpty()) {
+        WriteBody.checkedName("feed", there.feed());
+      }
     }
     for (Cursors.Writer writer : copy.writers()) {
       WriteBody.checkedName("writer", writer.name());

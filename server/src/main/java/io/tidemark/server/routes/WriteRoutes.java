@@ -435,8 +435,8 @@ public final class WriteRoutes {
     }
   }
 
-  private static Map<String, @Nullable Object> json(
-      Source source, SourcePast start, long nowMillis) {
+  private Map<String, @Nullable Object> json(Source source, SourcePast start, long nowMillis) {
+    String formerFeed = source.retired() ? member.proofs().formerFeedOf(source.name()) : "";
     return Json.object(
         "name",
         source.name(),
@@ -454,6 +454,8 @@ public final class WriteRoutes {
         source.identity().isEmpty() ? null : source.identity(),
         "retired",
         source.retired(),
+        "retired_from",
+        formerFeed.isEmpty() ? null : formerFeed,
         "unresolved",
         source.unresolved(),
         "passed_over",

@@ -230,6 +230,30 @@ class DroppedTableBackupsTest extends TableStory {
   }
 
   @Test
+  void aRollbackThatAStandbyHasRepeatedIsNoBuildOfItsOwn() throws Exception {
+    run("table", "create", "ids");
+    try (var standby = OneOrigin.awaitingRestore(dir.resolve("standby"))) {
+      done(standby.run("table", "create", "ids", "--await-restore"));
+      Object[] follow = {
+        "follow", "--from", origin.url(), "--table", "ids", "--reload", "--until-end"
+      };
+      for (String value : new String[] {"good", "bad"}) {
+        run("publish", build(value), "--at", 0, "--table", "ids", "--wait");
+        done(standby.run(follow));
+        await().atMost(LIMIT).until(() -> value.equals(value(standby, "ids")));
+      }
+      run("rollback", "--table", "ids", "--wait");
+      done(standby.run(follow));
+      assertThat(standby.run("versions", "--table", "ids", "--json").out())
+          .containsPattern("\"rollback_of\": ?1");
+
+      run("table", "drop", "ids", "--yes");
+      assertThat(standby.run("follow", "--from", origin.url(), "--table", "ids").err())
+          .contains("dropped the table ids");
+    }
+  }
+
+  @Test
   void aStandbyHearsOfDrops() throws Exception {
     create("spend", "ids");
     dropOnceAnHeirCanHearOfIt("ids");

@@ -36,7 +36,10 @@ public record LastErasure(
                 logId,
                 formerLog,
                 position,
-                EpochHistory.ofChange(head.epochs().stream().filter(epoch -> epoch.after() < position).toList(), position).latest(EPOCHS)));
+                EpochHistory.ofChange(
+                        head.epochs().stream().filter(epoch -> epoch.after() < position).toList(),
+                        position)
+                    .latest(EPOCHS)));
   }
 
   public void write(FieldWriter out) {
@@ -46,6 +49,10 @@ public record LastErasure(
 
   public static LastErasure read(FieldReader in) {
     return new LastErasure(
-        in.string(1), in.uuid(2), in.optionalUuid(3), in.uint(4), in.message(5, EpochHistory::read));
+        in.string(1),
+        in.uuid(2),
+        in.optionalUuid(3),
+        in.uint(4),
+        in.message(5, EpochHistory::read));
   }
 }

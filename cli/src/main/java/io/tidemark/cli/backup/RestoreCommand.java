@@ -278,9 +278,10 @@ public final class RestoreCommand extends TablesAction {
   private static Drops without(Drops drops, List<TableName> named, Collection<Source> sources) {
     List<UUID> logs = sources.stream().map(source -> source.checked.backup().logId()).toList();
     return new Drops(
-        drops.logs().stream().filter(log -> !logs.contains(log)).toList(),
-        drops.names().stream().filter(name -> !named.contains(new TableName(name))).toList(),
-        drops.features()).with(drops.erasures());
+            drops.logs().stream().filter(log -> !logs.contains(log)).toList(),
+            drops.names().stream().filter(name -> !named.contains(new TableName(name))).toList(),
+            drops.features())
+        .with(drops.erasures());
   }
 
   private void restoreDrops(Drops drops) throws IOException {

@@ -112,9 +112,7 @@ public final class FeatureGate {
   public void leaveNodesToOthers(UUID log) {
     for (String feature : offered()) {
       List<String> older =
-          lackingHere(feature).stream()
-              .filter(name -> !voters.get().contains(name))
-              .toList();
+          lackingHere(feature).stream().filter(name -> !voters.get().contains(name)).toList();
       all()
           .forEach(heir -> {
             long now = heir.surveys.get().nowNanos();
@@ -335,7 +333,8 @@ public final class FeatureGate {
   }
 
   private boolean mayMissNodes() {
-    return all().anyMatch(FeatureGate::mayMissNodesHere) || all().anyMatch(FeatureGate::mayMissOrphans);
+    return all().anyMatch(FeatureGate::mayMissNodesHere)
+        || all().anyMatch(FeatureGate::mayMissOrphans);
   }
 
   private boolean mayMissNodesHere() {

@@ -43,7 +43,8 @@ public sealed interface DirectoryCommand {
   }
 
   /** Adds the drops that a backup records. Needs {@link io.tidemark.core.Features#STRICT_RULES}. */
-  record RestoreDrops(List<UUID> logs, List<TableName> names, List<LastErasure> erasures) implements DirectoryCommand {}
+  record RestoreDrops(List<UUID> logs, List<TableName> names, List<LastErasure> erasures)
+      implements DirectoryCommand {}
 
   /** Sets a table's {@link RateLimits}. One that is null stays as it is. */
   record Limit(long number, @Nullable Long table, @Nullable Long writer)
@@ -88,14 +89,15 @@ public sealed interface DirectoryCommand {
                 to.uuid(1, c.id).string(2, c.name.value()).bool(3, c.builds);
                 to.bool(4, c.awaitsRestore).message(5, c.limits::write).bool(6, c.placed);
               });
-      case Drop c -> out.message(2, to -> to.uuid(1, c.logId).message(2, c.erasure, LastErasure::write));
+      case Drop c ->
+          out.message(2, to -> to.uuid(1, c.logId).message(2, c.erasure, LastErasure::write));
       case RestoreDrops c ->
           out.message(
               5,
               to ->
                   to.values(1, c.logs, (id, bytes) -> bytes.uuid(id))
                       .strings(2, c.names.stream().map(TableName::value).toList())
-.messages(3, c.erasures, LastErasure::write));
+                      .messages(3, c.erasures, LastErasure::write));
       case Limit c ->
           out.message(
               3, to -> to.uint(1, c.number).optionalUint(2, c.table).optionalUint(3, c.writer));
@@ -135,7 +137,9 @@ public sealed interface DirectoryCommand {
       }
       case 5 ->
           new RestoreDrops(
-              in.values(1, Decoder::uuid), in.strings(2).stream().map(TableName::read).toList(), in.messages(3, LastErasure::read));
+              in.values(1, Decoder::uuid),
+              in.strings(2).stream().map(TableName::read).toList(),
+              in.messages(3, LastErasure::read));
       case 6 -> new Ticketed(in.uuid(1), in.uint(2), in.message(3, DirectoryCommand::readOne));
       case 7 -> new EndTicket(in.uuid(1));
       default -> null;

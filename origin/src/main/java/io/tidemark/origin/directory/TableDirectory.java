@@ -113,7 +113,7 @@ public record TableDirectory(
         appended(requests, create.id()),
         dropped,
         droppedNames.stream().filter(name -> !name.equals(create.name())).toList(),
- erasures);
+        erasures);
   }
 
   private static <T> List<T> appended(List<T> ids, T next) {
@@ -130,7 +130,7 @@ public record TableDirectory(
         requests,
         appended(dropped, gone.logId()),
         appended(droppedNames, gone.name()),
- erasure == null ? erasures : appended(erasures, erasure));
+        erasure == null ? erasures : appended(erasures, erasure));
   }
 
   /** No table that exists is touched, and this cluster's own drops are the last to be forgotten. */
@@ -198,6 +198,6 @@ public record TableDirectory(
         in.values(4, Decoder::uuid),
         in.values(5, Decoder::uuid),
         in.strings(6).stream().map(TableName::read).toList(),
- in.messages(7, LastErasure::read));
+        in.messages(7, LastErasure::read));
   }
 }

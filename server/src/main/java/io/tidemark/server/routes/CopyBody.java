@@ -48,7 +48,9 @@ final class CopyBody {
       require(bookmark.note().length() <= Bookmark.NOTE_BYTES, "has too long a note");
     }
     for (Copy.Retired there : copy.retired()) {
-      require(!WriteBody.checkedName("source", there.source()).equals(Copy.SOURCE), "retires the follower");
+      require(
+          !WriteBody.checkedName("source", there.source()).equals(Copy.SOURCE),
+          "retires the follower");
       if (!there.feed().isEmpty()) {
         WriteBody.checkedName("feed", there.feed());
       }

@@ -299,7 +299,10 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
             "another_table",
             "the table %s has another log than %s: nothing was dropped".formatted(name, log));
       }
-      change(request, new DirectoryCommand.Drop(log, named.get(name).flatMap(table -> lastErasure(name, log, table)).orElse(null)));
+      change(
+          request,
+          new DirectoryCommand.Drop(
+              log, named.get(name).flatMap(table -> lastErasure(name, log, table)).orElse(null)));
     }
     return Response.json(Json.object("dropped", name.value(), "log_id", log.toString()));
   }
@@ -318,10 +321,13 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     TableDirectory now = directory();
     return Response.json(
         new Drops(
-            now.dropped(),
-            now.droppedNames().stream().filter(request::mayUse).map(TableName::value).toList(),
-            now.dropped().isEmpty() ? List.of() : defaultTable.state().features())
-            .with(now.erasures().stream().filter(last -> request.mayUse(new TableName(last.table()))).toList()));
+                now.dropped(),
+                now.droppedNames().stream().filter(request::mayUse).map(TableName::value).toList(),
+                now.dropped().isEmpty() ? List.of() : defaultTable.state().features())
+            .with(
+                now.erasures().stream()
+                    .filter(last -> request.mayUse(new TableName(last.table())))
+                    .toList()));
   }
 
   private Response restoreDrops(Request request) throws IOException {
@@ -338,7 +344,9 @@ public record TableRoutes(Origin defaultTable, NamedTables named, RunningServers
     change(
         request,
         new DirectoryCommand.RestoreDrops(
-            earlier.logs(), earlier.names().stream().map(Request::tableNamed).toList(), earlier.erasures()));
+            earlier.logs(),
+            earlier.names().stream().map(Request::tableNamed).toList(),
+            earlier.erasures()));
     return drops(request);
   }
 

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * The tables of a backup's name that a cluster has or had. One that went on from the backup knows of
- * later erasures.
+ * The tables of a backup's name that a cluster has or had. One that went on from the backup knows
+ * of later erasures.
  */
 public final class Namesakes {
   private Namesakes() {}

@@ -103,8 +103,7 @@ public final class Survivors {
                 copied.through()));
   }
 
-  private static boolean isIn(
-      LastErasure erasure, UUID log, EpochHistory history, long position) {
+  private static boolean isIn(LastErasure erasure, UUID log, EpochHistory history, long position) {
     // A host's history may end before the cursors by which it knows of the erasure.
     EpochHistory applied = erasure.history().reaching(0, erasure.position());
     return erasure.logId().equals(log)

@@ -75,7 +75,7 @@ class Machine:
         if not Machine.count:
             if [name for _, name in socket.if_nameindex()] != ["lo"] or not own_network.done:
                 raise RuntimeError("this needs a network namespace of its own")
-            sh("ip link add br0 type bridge && ip addr add 10.77.0.1/24 dev br0 && ip link set br0 up")
+            sh("ip link add br0 type bridge && ip addr add 10.91.0.1/24 dev br0 && ip link set br0 up")
         n = Machine.count = Machine.count + 1
         holder = spawn(f"net{n}", ["unshare", "-n", "sleep", "900"])
         must(
@@ -84,7 +84,7 @@ class Machine:
             10,
             0.02,
         )
-        s.ip, s.enter = f"10.77.0.{n + 1}", ["nsenter", "-t", str(holder.pid), "-n"]
+        s.ip, s.enter = f"10.91.0.{n + 1}", ["nsenter", "-t", str(holder.pid), "-n"]
         sh(f"ip link add v{n} type veth peer name eth0 netns {holder.pid} && ip link set v{n} master br0 up")
         sh(" ".join(s.enter) + f" sh -c 'ip link set lo up && ip addr add {s.ip}/24 dev eth0 && ip link set eth0 up'")
 
@@ -167,7 +167,7 @@ def size_of(folder):
 
 class Node:
     def __init__(s, c, name, role, *flags, cores=None, jvm="", machine=None):
-        s.machine, s.ip = machine, machine.ip if machine else "10.77.0.1" if Machine.count else "127.0.0.1"
+        s.machine, s.ip = machine, machine.ip if machine else "10.91.0.1" if Machine.count else "127.0.0.1"
         s.c, s.name, s.role, s.flags, s.cores, s.jvm = c, name, role, list(flags), cores, jvm
         s.port, s.p, s.dir = next(PORTS), None, c.home / name
         s.url = f"http{'s' * c.tls}://{s.ip}:{s.port + 2}"
@@ -436,7 +436,7 @@ class Crowd:
             c.home,
             100,
             0 if cold else 20,
-            "10.77.0.1" if Machine.count else "127.0.0.1",
+            "10.91.0.1" if Machine.count else "127.0.0.1",
             cores=cores,
             jvm=[
                 "-Xmx2g",

@@ -42,6 +42,7 @@ public final class RaftDriver {
   private CompletableFuture<?> opening = CompletableFuture.completedFuture(null);
   private @Nullable Running running;
   private volatile Consumer<Duration> linkListener = _ -> {};
+  private volatile OtherLoad otherLoad = OtherLoad.NONE;
   private @Nullable UUID toJoin;
   private boolean closed;
 
@@ -85,7 +86,14 @@ public final class RaftDriver {
     }
     if (!closed) {
       running =
-          new Running(env, opened, machine, reporter, delay -> linkListener.accept(delay), failed);
+          new Running(
+              env,
+              opened,
+              machine,
+              reporter,
+              delay -> linkListener.accept(delay),
+              () -> otherLoad,
+              failed);
       running.outdated().thenRun(this::onOutdated);
       Optional.ofNullable(toJoin).ifPresent(running::mayJoin);
       running.start();
@@ -229,6 +237,11 @@ public final class RaftDriver {
    */
   public void onLinkDelay(Consumer<Duration> listener) {
     linkListener = listener;
+  }
+
+  /** Safe on any thread. */
+  public void runBeside(OtherLoad load) {
+    otherLoad = load;
   }
 
   /** Safe on any thread. */

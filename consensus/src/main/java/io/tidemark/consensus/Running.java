@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,15 +44,9 @@ final class Running implements Output, Links.Inbox {
   /** A long replay gives way to heartbeats this often. */
   private static final long APPLY_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** Why the leader changed, and what an operator would ask about. */
+  /** What an operator would ask about, beside the events that come with a reason. */
   private static final Set<Event> NEWS =
       EnumSet.of(
-          Event.STOOD,
-          Event.STOOD_AGAIN,
-          Event.TOOK_OVER,
-          Event.STOOD_AGAINST_A_LATE_LEADER,
-          Event.LOST_QUORUM,
-          Event.HANDED_OVER_WHEN_SICK,
           Event.HANDED_OVER_AS_NO_VOTER,
           Event.GAVE_UP_HANDING_OVER,
           Event.LOWERED_FLOOR,
@@ -69,6 +64,7 @@ final class Running implements Output, Links.Inbox {
   private final CompletableFuture<Void> failed;
   private final Links links;
   private final LinkMeter meter;
+  private final Supplier<OtherLoad> otherLoad;
   private final Raft raft;
   private final List<CompletableFuture<Boolean>> handOvers = new ArrayList<>();
   private final CompletableFuture<Void> idle = new CompletableFuture<>();
@@ -92,6 +88,7 @@ final class Running implements Output, Links.Inbox {
       Machine machine,
       StatusReporter reporter,
       Consumer<Duration> onLinkDelay,
+      Supplier<OtherLoad> otherLoad,
       CompletableFuture<Void> failed) {
     this.env = env;
     this.settings = opened.settings();
@@ -101,7 +98,10 @@ final class Running implements Output, Links.Inbox {
     this.failed = failed;
     this.links = new Links(env, settings, this);
     this.tickedAt = env.clock().nanos();
-    this.meter = new LinkMeter(settings.self(), tickedAt, onLinkDelay);
+    this.otherLoad = otherLoad;
+    this.meter =
+        new LinkMeter(
+            settings.self(), tickedAt, onLinkDelay, queue -> otherLoad.get().onQueue(queue));
     this.raft = new Raft(settings, opened.stored(), tickedAt, env.random(), this);
   }
 
@@ -141,6 +141,7 @@ final class Running implements Output, Links.Inbox {
     tickedAt = now;
     links.keep(raft.addresses(), raft.members());
     links.tick(now, raft::distance);
+    raft.state(otherLoad.get().strain());
     raft.tick(now);
     awaitEndOfPatience();
     if (now >= spareAt && !preparing && raft.isStarted() && !journal.hasSpare()) {
@@ -418,13 +419,14 @@ final class Running implements Output, Links.Inbox {
   }
 
   @Override
+  public void note(Event event, String why) {
+    LOG.info("In term {} this origin {}: {}", raft.term(), event.words(), why);
+  }
+
+  @Override
   public void note(Event event) {
     if (NEWS.contains(event)) {
-      String why =
-          event == Event.HANDED_OVER_WHEN_SICK
-              ? ": " + raft.status().sick().get(settings.self())
-              : "";
-      LOG.info("In term {} this origin {}{}", raft.term(), event.words(), why);
+      LOG.info("In term {} this origin {}", raft.term(), event.words());
     } else if (LOG.isTraceEnabled()) {
       LOG.trace("In term {} this origin {}", raft.term(), event.words());
     }

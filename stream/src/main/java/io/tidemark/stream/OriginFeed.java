@@ -231,7 +231,12 @@ public final class OriginFeed extends LocalFeed {
 
   /** Takes the queue that Raft's messages meet, before which subscribers give way. */
   public void raftDelay(Duration delay) {
-    children.onRaftDelay(delay);
+    load().onRaftDelay(delay, env.clock().nanos());
+  }
+
+  /** What the subscribers of all tables cost this origin. */
+  public OriginLoad load() {
+    return children.load();
   }
 
   /** How many children it is the primary of. */

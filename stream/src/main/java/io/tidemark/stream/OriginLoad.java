@@ -6,7 +6,8 @@ import java.time.Duration;
 /**
  * What subscribers cost an origin over all its tables, which share its cores and its link with
  * Raft. A link is one subscriber of one table. It says how many to feed, and how often the rest may
- * ask for a voucher. Safe on any thread. See journal/losing-every-relay.md.
+ * ask for a voucher. Safe on any thread, and Raft's never waits for its lock. See
+ * journal/losing-every-relay.md and journal/shedding-before-sickness.md.
  */
 public final class OriginLoad {
   /** The time between a waiting subscriber's questions, at an origin that has time for them. */
@@ -34,14 +35,31 @@ public final class OriginLoad {
   /** Twice the delay up to which catching up fills the link, and half of what Raft calls choked. */
   private static final long STRAINED_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** Longer than a crowd takes to come in, and its origin to find what its link carries. */
+  private static final long SPELL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Between two spells Raft has time to judge the link. */
+  private static final long SPELL_EVERY_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** Raft holds a late pulse against a link for two seconds. */
+  private static final long RELIEF_NANOS = Duration.ofMillis(2500).toNanos();
+
+  /** Answers that seem to have taken longer were held up by a pause. */
+  private static final long LONGEST_DEBT_NANOS = Duration.ofMillis(400).toNanos();
+
   private static final double STRETCH = 1.25;
   private static final double RELAX = 0.9;
 
   private int links;
-  private int fedLinks;
-  private int tables;
-  private long raftDelayNanos;
-  private long raftHeardNanos = Live.NEVER;
+  private volatile int fedLinks;
+  private volatile int waitingLinks;
+  private volatile int tables;
+  private volatile int tablesWithLine;
+  private volatile Reading raftDelay = Reading.NONE;
+  private volatile Reading raftQueue = Reading.NONE;
+  private volatile long spellNanos = Live.NEVER;
+  private volatile long shedNanos = Live.NEVER;
+  private long answeredUntilNanos = Live.NEVER;
   private double stretch = 1;
   private volatile long roundNanos = SHORTEST_ROUND.toNanos();
 
@@ -50,19 +68,32 @@ public final class OriginLoad {
   private long lateSumNanos;
   private int looks;
 
+  private record Reading(long lateNanos, long heardNanos) {
+    static final Reading NONE = new Reading(0, Live.NEVER);
+
+    long at(long now) {
+      return now - heardNanos < RAFT_VALID_NANOS ? lateNanos : 0;
+    }
+  }
+
   /** One table's part. */
   public final class Part {
     private int own;
     private int ownFed;
+    private int ownWaiting;
 
     /**
-     * Says how many children the table has, and how many of those are subscribers that it feeds.
+     * Says how many children the table has, and how many of those are subscribers that it feeds, or
+     * that wait.
      */
-    public void count(int children, int fed) {
+    public void count(int children, int fed, int waiting) {
       synchronized (OriginLoad.this) {
         links += children - own;
         fedLinks += fed - ownFed;
         tables += Integer.signum(fed) - Integer.signum(ownFed);
+        waitingLinks += waiting - ownWaiting;
+        tablesWithLine += Integer.signum(waiting) - Integer.signum(ownWaiting);
+        ownWaiting = waiting;
         own = children;
         ownFed = fed;
         setRound();
@@ -75,17 +106,69 @@ public final class OriginLoad {
   }
 
   /** Takes the queue that Raft's messages meet, on the link or before a core. */
-  public synchronized void onRaftDelay(Duration delay, long now) {
-    raftDelayNanos = delay.toNanos();
-    raftHeardNanos = now;
+  public void onRaftDelay(Duration delay, long now) {
+    raftDelay = new Reading(delay.toNanos(), now);
+  }
+
+  /** The same over the last few pulses alone, which tells of a queue before it chokes. */
+  public void onRaftQueue(Duration queue, long now) {
+    raftQueue = new Reading(queue.toNanos(), now);
+  }
+
+  public long raftQueueNanos(long now) {
+    return raftQueue.at(now);
+  }
+
+  public int fedLinks() {
+    return fedLinks;
+  }
+
+  /** So many tables divide what the stream leaves of the link. At least 1. */
+  public int tablesWithLine() {
+    return Math.max(1, tablesWithLine);
+  }
+
+  /** Many subscribers have come at once, or one has joined a line, or left it to be fed. */
+  public synchronized void onCrowd(long now) {
+    if (now - spellNanos > SPELL_EVERY_NANOS) {
+      spellNanos = now;
+      shedNanos = now;
+    }
+  }
+
+  public void onShed(long now) {
+    shedNanos = now;
+  }
+
+  /**
+   * Whether a delay on its link may be its own doing, which it can still undo: it has just taken on
+   * a crowd, and feeds more than one subscriber of some table, or did a moment ago.
+   */
+  public boolean isShedding(long now) {
+    return now - spellNanos < SPELL_NANOS && (fedLinks > tables || now - shedNanos < RELIEF_NANOS);
+  }
+
+  /** Whether so many wait in line that they may keep Raft from its core. */
+  public boolean isCrowded() {
+    return waitingLinks >= MIN_TO_LOAD_NODE;
+  }
+
+  /**
+   * Takes the time that a table has just spent on answers to its line, and returns when it may go
+   * on. All tables together get one core.
+   */
+  public synchronized long onAnswered(long beganNanos, long now) {
+    answeredUntilNanos =
+        Math.min(
+            Math.max(answeredUntilNanos, beganNanos) + now - beganNanos, now + LONGEST_DEBT_NANOS);
+    return answeredUntilNanos;
   }
 
   /**
    * Takes how late one table's loop is, and returns the lateness that its children must answer for.
    */
   public synchronized long onLook(long loopNanos, long now) {
-    long raftNanos = now - raftHeardNanos < RAFT_VALID_NANOS ? raftDelayNanos : 0;
-    long lateNanos = links < MIN_TO_LOAD_NODE ? 0 : Math.max(loopNanos, raftNanos);
+    long lateNanos = links < MIN_TO_LOAD_NODE ? 0 : Math.max(loopNanos, raftDelay.at(now));
     lateSumNanos += lateNanos;
     looks++;
     if (now - periodNanos >= PERIOD_NANOS) {

@@ -162,8 +162,8 @@ final class Election {
   }
 
   /** Asks for votes while its own is still on its way to the disk. */
-  void stand() {
-    self.note(standing ? Event.STOOD_AGAIN : Event.STOOD);
+  void stand(String why) {
+    self.note(standing ? Event.STOOD_AGAIN : Event.STOOD, why);
     onNewTerm();
     self.promise(self.term() + 1, self.name);
     standing = true;

@@ -40,6 +40,6 @@ public enum Event {
   WRITE_FAILED;
 
   public String words() {
-    return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    return this == DEPOSED ? "was deposed" : name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 }

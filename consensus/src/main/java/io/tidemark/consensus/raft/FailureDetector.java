@@ -2,6 +2,7 @@ package io.tidemark.consensus.raft;
 
 import static io.tidemark.consensus.raft.Time.MS;
 import static io.tidemark.consensus.raft.Time.SECOND;
+import static java.util.stream.Collectors.joining;
 
 import io.tidemark.consensus.raft.Message.Pulse;
 import java.util.ArrayList;
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailureDetector {
   static final long PULSE_EVERY = 20 * MS;
+
+  /** What is borne from a leader that is under strain. Its successor would be under the same. */
+  static final long STRAINED_PATIENCE = 500 * MS;
+
   private static final long GONE = SECOND;
 
   /**
@@ -62,6 +67,7 @@ final class FailureDetector {
     @Nullable PeerWatch watch;
     long strangerAt = Time.LONG_AGO;
     long blamedAt = Time.LONG_AGO;
+    List<Pair> blamedFor = List.of();
     long sickAt = Time.LONG_AGO;
     long chokedAt = Time.LONG_AGO;
 
@@ -76,6 +82,14 @@ final class FailureDetector {
     int hiccups() {
       return there % PeerWatch.CHOKED + back % PeerWatch.CHOKED;
     }
+
+    String words() {
+      return a + " to " + b + " " + words(there) + ", back " + words(back);
+    }
+
+    private static String words(int grade) {
+      return grade == PeerWatch.CHOKED ? "all" : String.valueOf(grade);
+    }
   }
 
   private final Self self;
@@ -86,6 +100,7 @@ final class FailureDetector {
   private double commonHiccups;
 
   private Map<String, Integer> grades = Map.of();
+  private Strain strain = Strain.NONE;
   private long pulseAt;
   private long overloadedAt = Time.LONG_AGO;
   private long poorlyLedAt = Time.LONG_AGO;
@@ -135,7 +150,8 @@ final class FailureDetector {
         commonHiccups * COMMON_FADE
             + pairs.stream().mapToInt(Pair::hiccups).min().orElse(0) * (1 - COMMON_FADE);
     for (String member : self.contacts.newest().names()) {
-      if (hasPoorLinks(member, pairs)) {
+      if (hasPoorLinks(member, pairs) && strain(member) != Strain.SHEDDING) {
+        chart(member).blamedFor = pairs;
         chart(member).blamedAt = time.now();
       }
       if (isChoked(member)) {
@@ -152,9 +168,26 @@ final class FailureDetector {
       self.send(
           peer,
           new Pulse(
-              self.life, time.clock(), time.unbroken(), echo, trouble, grades, self.log.last()));
+              self.life,
+              time.clock(),
+              time.unbroken(),
+              echo,
+              trouble,
+              grades,
+              self.log.last(),
+              strain));
     }
     return true;
+  }
+
+  /** See {@link Raft#state}. */
+  void state(Strain own) {
+    strain = own == Strain.NONE && time.isStarved() ? Strain.BUSY : own;
+  }
+
+  Strain strain(String member) {
+    PeerWatch watch = chart(member).watch;
+    return member.equals(self.name) ? strain : watch == null ? Strain.NONE : watch.pulse().strain();
   }
 
   private void compareLogs() {
@@ -306,6 +339,16 @@ final class FailureDetector {
     return time.since(chart(member).blamedAt) < BLAME_LASTS ? "its link is lossy or choked" : null;
   }
 
+  /** This member's trouble, with the counts that have blamed its link. */
+  String diagnosis() {
+    Chart own = chart(self.name);
+    return ownTrouble() != null
+        ? String.valueOf(ownTrouble())
+        : own.blamedFor.stream()
+            .map(Pair::words)
+            .collect(joining("; ", trouble(self.name) + " (late pulses: ", ")"));
+  }
+
   boolean isSick(String member) {
     return isHeard(member) && trouble(member) != null;
   }
@@ -329,7 +372,8 @@ final class FailureDetector {
     if (time.since(chart(peer).blamedAt) < BLAME_LASTS) {
       return BLAMED_TOLERANCE + allowance(peer);
     }
-    return watch == null ? GONE : watch.tolerance() + watch.allowance();
+    long least = strain(peer) == Strain.SHEDDING ? STRAINED_PATIENCE : 0;
+    return watch == null ? GONE : Math.max(least, watch.tolerance()) + watch.allowance();
   }
 
   /** See {@link PeerWatch#distance}. */

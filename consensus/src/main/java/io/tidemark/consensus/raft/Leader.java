@@ -2,6 +2,7 @@ package io.tidemark.consensus.raft;
 
 import static io.tidemark.consensus.raft.Time.MS;
 import static io.tidemark.consensus.raft.Time.SECOND;
+import static java.util.stream.Collectors.joining;
 
 import io.tidemark.consensus.raft.Message.TakeOver;
 import java.util.Comparator;
@@ -188,7 +189,7 @@ final class Leader implements RaftRole {
         && sinceHandOver > BETWEEN_HAND_OVERS
         && health.mayReplace(self.name)
         && handOver(health::hasBeenWell)) {
-      self.note(Event.HANDED_OVER_WHEN_SICK);
+      self.note(Event.HANDED_OVER_WHEN_SICK, health.diagnosis());
     }
   }
 
@@ -228,6 +229,13 @@ final class Leader implements RaftRole {
                   < Math.max(MIN_QUORUM_WAIT, 2 * health.patience(member))
                       + health.allowance(member);
         });
+  }
+
+  /** For how long each follower has not answered, in words. */
+  String silences() {
+    return followers.values().stream()
+        .map(follower -> follower.peer + " last answered " + follower.silence() / MS + " ms ago")
+        .collect(joining(", "));
   }
 
   /** Stops taking entries for a moment, if there is an heir that is not far behind. */

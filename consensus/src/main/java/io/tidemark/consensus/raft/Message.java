@@ -73,7 +73,8 @@ public sealed interface Message {
       long echo,
       String trouble,
       Map<String, Integer> grades,
-      EntryId last)
+      EntryId last,
+      Strain strain)
       implements Message {}
 
   /** Asks whether a vote could be had in {@code nextTerm}. It changes nobody's term. */

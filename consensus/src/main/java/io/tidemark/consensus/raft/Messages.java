@@ -23,7 +23,9 @@ final class Messages {
                       .uint(4, m.echo())
                       .string(5, m.trouble())
                       .map(6, m.grades(), (grade, entry) -> entry.uint(2, grade))
-                      .message(7, m.last()::write));
+                      .message(7, m.last()::write)
+                      .bool(8, m.strain() != Strain.NONE)
+                      .bool(9, m.strain() == Strain.SHEDDING));
       case Message.Heartbeat m ->
           out.message(
               4,
@@ -129,7 +131,8 @@ final class Messages {
               in.uint(4),
               in.string(5),
               in.map(6, entry -> entry.upTo(2, PeerWatch.CHOKED)),
-              in.message(7, EntryId::read));
+              in.message(7, EntryId::read),
+              in.bool(9) ? Strain.SHEDDING : in.bool(8) ? Strain.BUSY : Strain.NONE);
       case 4 ->
           new Message.Heartbeat(
               in.uint(1), in.fixed(2), in.uint(3, NO_INDEX), in.uint(4, NO_INDEX), in.uint(5));

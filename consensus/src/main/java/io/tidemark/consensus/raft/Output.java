@@ -11,4 +11,9 @@ public interface Output {
   }
 
   void note(Event event);
+
+  /** For a step towards another leader. */
+  default void note(Event event, String why) {
+    note(event);
+  }
 }

@@ -80,7 +80,7 @@ public final class Raft {
     boolean pulsed = health.tick();
     if (role instanceof Leader leader) {
       if (!leader.hasQuorum()) {
-        self.note(Event.LOST_QUORUM);
+        self.note(Event.LOST_QUORUM, leader.silences());
         lastKept = leader.dropUncommitted();
         health.onPoorlyLed();
         role = null;
@@ -98,6 +98,11 @@ public final class Raft {
     } else if (start.isDone() && !pollOrStand() && isStuck()) {
       health.strandedPeer().ifPresent(salvage::tick);
     }
+  }
+
+  /** Sets what its pulses ask the others to bear with. */
+  public void state(Strain strain) {
+    health.state(strain);
   }
 
   /** In how many nanoseconds it will give up its leader, if that comes before the next tick. */
@@ -118,7 +123,7 @@ public final class Raft {
   private boolean pollOrStand() {
     boolean wanted = election.poll();
     if (wanted) {
-      stand();
+      stand(complaint());
     }
     return wanted;
   }
@@ -166,9 +171,13 @@ public final class Raft {
     return role instanceof RaftFollower follower && !follower.isSilent();
   }
 
-  private void stand() {
+  private String complaint() {
+    return role instanceof RaftFollower follower ? follower.complaint() : "it knows of no leader";
+  }
+
+  private void stand(String why) {
     role = null;
-    election.stand();
+    election.stand(why);
   }
 
   /** Takes a message from a member, or from one that may be. */
@@ -256,7 +265,7 @@ public final class Raft {
       if (leaderLives()) {
         self.note(Event.STOOD_AGAINST_A_LATE_LEADER);
       }
-      stand();
+      stand(complaint());
     }
   }
 
@@ -272,8 +281,11 @@ public final class Raft {
     }
     if (message.term() > self.term()) {
       boolean deposed = role instanceof Leader;
-      if (deposed) {
-        self.note(Event.DEPOSED);
+      if (role instanceof Leader leader && !leader.isHandingOver()) {
+        self.note(
+            Event.DEPOSED,
+            "%s is in term %d. This origin's longest stall of the last second was %d ms"
+                .formatted(from, message.term(), self.time.recentStall() / Time.MS));
       }
       role = null;
       self.promise(message.term(), null);
@@ -322,7 +334,7 @@ public final class Raft {
         && !follower.isOvertaken(order)
         && start.allows(order.last())) {
       self.note(Event.TOOK_OVER);
-      stand();
+      stand(from + " has handed the lead over");
     }
   }
 

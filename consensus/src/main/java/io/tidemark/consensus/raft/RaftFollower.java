@@ -30,6 +30,9 @@ final class RaftFollower implements RaftRole {
   /** Only a large write puts so much on its way at once. */
   private static final long HEAVY_BYTES = 1 << 20;
 
+  /** Large writes make the leader's heap grow, which can stall it well after the last. */
+  private static final long HEAVY_MEMORY = 5 * Time.SECOND;
+
   /** Lateness comes and goes, and a majority must hold it against the leader at one time. */
   private static final long GRUDGE = 300 * MS;
 
@@ -71,7 +74,10 @@ final class RaftFollower implements RaftRole {
   private long awaited = -1;
   private long awaitedBy;
   private long awaitedBytes;
+  private long heavyAt = Time.LONG_AGO;
   private long lateAt = Time.LONG_AGO;
+  private long lateBy;
+  private boolean entriesWereLate;
 
   /** What has come since the log began to stand still; null if it does not. */
   private @Nullable List<FromLeader> held;
@@ -139,6 +145,7 @@ final class RaftFollower implements RaftRole {
     leaderCommit = Math.max(leaderCommit, beat.commit());
     long busy = Math.min(beat.flightBytes() * BUSY_NANOS_A_BYTE, Time.SECOND);
     busyUntil = Math.max(busyUntil, time.now() + busy);
+    heavyAt = beat.flightBytes() > HEAVY_BYTES ? time.now() : heavyAt;
     announced = Math.max(announced, beat.sent());
     if (self.hasJoined()
         && matched >= leaderCommit
@@ -235,16 +242,40 @@ final class RaftFollower implements RaftRole {
       moveOn();
     }
     long patience = health.tolerance(leader);
-    long behind = Math.max(time.since(heardAt) + health.lateness(leader), health.overdue(leader));
-    if (!isSilent()
-        && ((behind > patience && !isExcused())
-            || (matched < awaited && time.since(awaitedBy) > patience))) {
+    long behind =
+        mayStall()
+            ? health.lateness(leader)
+            : Math.max(time.since(heardAt) + health.lateness(leader), health.overdue(leader));
+    // A leader that has stalled may have announced entries that it had yet to send.
+    boolean entriesAreLate =
+        matched < awaited && (mayStall() ? heardAt : time.now()) - awaitedBy > patience;
+    if (!isSilent() && ((behind > patience && !isExcused()) || entriesAreLate)) {
       lateAt = time.now();
+      lateBy = entriesAreLate ? time.since(awaitedBy) : behind;
+      entriesWereLate = entriesAreLate;
       health.onPoorlyLed();
       if (awaitedBytes > HEAVY_BYTES) {
         health.onOverloaded();
       }
     }
+  }
+
+  /** Whether the leader has work that may keep it from its core, or make it wait for memory. */
+  private boolean mayStall() {
+    return health.strain(leader) != Strain.NONE || time.since(heavyAt) < HEAVY_MEMORY;
+  }
+
+  /** Why it does not trust the leader, in words. */
+  String complaint() {
+    if (!isSilent()) {
+      return "%s's %s were %d ms late"
+          .formatted(leader, entriesWereLate ? "entries" : "pulses", lateBy / MS);
+    }
+    return "%s has been silent for %d ms%s"
+        .formatted(
+            leader,
+            time.since(heardAt) / MS,
+            saidDeadAt == null ? "" : ", and its process seems to have ended");
   }
 
   /** Whether the leader has given up waiting for this order to be obeyed, and added entries. */
@@ -269,7 +300,8 @@ final class RaftFollower implements RaftRole {
 
   /** For how much longer it bears the leader's silence. */
   long patienceLeft() {
-    long until = Math.max(heardAt + health.patience(leader), busyUntil - 1);
+    long least = mayStall() ? FailureDetector.STRAINED_PATIENCE : 0;
+    long until = Math.max(heardAt + Math.max(least, health.patience(leader)), busyUntil - 1);
     if (saidDeadAt != null) {
       until =
           Math.min(until, Math.max(saidDeadAt, heardAt) + SIGN_OF_LIFE + health.allowance(leader));

@@ -189,4 +189,8 @@ final class Self {
   void note(Event event) {
     out.note(event);
   }
+
+  void note(Event event, String why) {
+    out.note(event, why);
+  }
 }

@@ -1,5 +1,10 @@
 package io.tidemark.consensus.raft;
 
+import static java.util.Collections.nCopies;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
  * A member's time, in nanoseconds. Time in which the member itself did not run says nothing about
  * its peers or its disk, so every timer counts only the time for which it was awake.
@@ -15,10 +20,20 @@ final class Time {
   /** Ticks that are further apart than this show a stall. */
   static final long STALL = TICK + 5 * MS;
 
+  /** A calm machine has such a stall now and then, but not several within seconds. */
+  private static final long LONG_STALL = TICK + 25 * MS;
+
+  private static final long STARVED_WITHIN = 5 * SECOND;
+
+  /** When the last few long stalls ended, the oldest first. */
+  private final Deque<Long> longStalls = new ArrayDeque<>(nCopies(3, LONG_AGO));
+
   private long clock;
   private long tickedAt;
   private long wokeAt;
   private long now;
+  private long worstStall;
+  private long worstStallAt = LONG_AGO;
 
   Time(long clock) {
     this.clock = clock;
@@ -35,7 +50,15 @@ final class Time {
     if (to - tickedAt > STALL) {
       wokeAt = to;
     }
+    if (to - clock > STALL && (to - clock > worstStall || to - worstStallAt > SECOND)) {
+      worstStall = to - clock;
+      worstStallAt = to;
+    }
     now += Math.clamp(to - clock, 0, STALL);
+    if (to - clock > LONG_STALL) {
+      longStalls.removeFirst();
+      longStalls.addLast(to);
+    }
     clock = Math.max(clock, to);
   }
 
@@ -51,6 +74,16 @@ final class Time {
   /** The machine's monotonic clock. */
   long clock() {
     return clock;
+  }
+
+  /** Whether it keeps having to wait for a core. Among such waits, some are far longer. */
+  boolean isStarved() {
+    return clock - longStalls.getFirst() < STARVED_WITHIN;
+  }
+
+  /** The longest stall of about the last second; 0 if there was none. */
+  long recentStall() {
+    return clock - worstStallAt > SECOND ? 0 : worstStall;
   }
 
   /** For how long the member has run without a stall. */

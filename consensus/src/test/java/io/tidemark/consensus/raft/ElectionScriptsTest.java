@@ -48,6 +48,16 @@ class ElectionScriptsTest {
   }
 
   @Test
+  void eachSideOfAChangeOfLeaderSaysWhy() {
+    var s = new Script(3);
+    s.isolate(s.a);
+    s.elect(s.b);
+    s.pass(3000);
+    assertThat(s.b.reasons).anyMatch(why -> why.matches("stood: a has been silent for \\d+ ms"));
+    assertThat(s.a.reasons).anyMatch(why -> why.startsWith("lost quorum: b last answered"));
+  }
+
+  @Test
   void eachMemberCanLeadInTurn() {
     var s = new Script(3);
     for (Site next : new Site[] {s.b, s.c, s.a}) {

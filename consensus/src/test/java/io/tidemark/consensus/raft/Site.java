@@ -31,6 +31,7 @@ final class Site implements Output {
   EntryId seenLast = EntryId.NONE;
   EntryId applied = EntryId.NONE;
   final List<Event> events = new ArrayList<>();
+  final List<String> reasons = new ArrayList<>();
   long syncMicros = 1000;
   boolean refusesSnapshots;
 
@@ -365,6 +366,12 @@ final class Site implements Output {
     Site peer = cluster.sites.get(cluster.names.indexOf(to));
     cluster.invariants.onSend(this, peer, envelope.message());
     cluster.wires.send(this, peer, envelope);
+  }
+
+  @Override
+  public void note(Event event, String why) {
+    reasons.add(event.words() + ": " + why);
+    note(event);
   }
 
   @Override

@@ -33,6 +33,7 @@ import io.tidemark.origin.writes.RateCaps;
 import io.tidemark.origin.writes.TableChecks;
 import io.tidemark.origin.writes.WriterQueues;
 import io.tidemark.stream.OriginFeed;
+import io.tidemark.stream.OriginLoad;
 import io.tidemark.stream.history.LostLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -395,6 +396,10 @@ public final class Consensus {
   /** See {@link io.tidemark.consensus.RaftDriver#onLinkDelay}. */
   public void onLinkDelay(Consumer<Duration> listener) {
     linkListener = listener;
+  }
+
+  OriginLoad load() {
+    return feed.load();
   }
 
   void linkDelay(Duration delay) {

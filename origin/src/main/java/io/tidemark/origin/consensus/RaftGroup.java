@@ -236,6 +236,7 @@ public final class RaftGroup {
 
   void start(Predicate<String> ready) {
     isReady = ready;
+    replication.raft().runBeside(new SubscriberStrain(defaultTable().load(), env.clock()));
     replication
         .raft()
         .onLinkDelay(delay -> tables.values().forEach(table -> table.linkDelay(delay)));

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A lone origin with no relay has too narrow a link for its hosts. They have slices, attached
@@ -87,9 +86,6 @@ class StandInStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "their downloads keep the origin's link full",
-      withExceptions = TooLate.class)
   void allHaveAdoptedItWithinAMinuteOnOtherSeeds() {
     for (long seed = 2; seed <= 12; seed++) {
       adoptAnOldDisk(seed);

@@ -168,6 +168,9 @@ public final class HistoryServer {
       return completedFuture(
           new HistoryResponse.Unavailable("it is itself at position " + live.head()));
     }
+    if (history.role() == Role.SUBSCRIBER) {
+      live.window().lend();
+    }
     boolean resumed = asked.offset() > 0;
     if (!peer && (resumed || isLarge(asked)) && isSpent()) {
       return completedFuture(BUSY);

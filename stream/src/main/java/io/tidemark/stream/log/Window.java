@@ -14,6 +14,12 @@ public final class Window {
   /** Batches this young stay although the window is full, as their readers are still on the way. */
   private static final long YOUNG_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A stand-in's children trail it by a round, and at first by a handshake too. */
+  private static final long LENT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long LENT_BYTES = 4 << 20;
+  private static final long LENDING_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** When a batch came, and how many bytes had come before it. */
   private record Arrival(long nanos, long bytesBefore) {}
 
@@ -27,6 +33,7 @@ public final class Window {
   private int start;
 
   private long totalBytes;
+  private long lendsUntilNanos = Live.NEVER;
   private long chain = Batch.FIRST_CHAIN;
   private volatile long head;
 
@@ -84,6 +91,11 @@ public final class Window {
     totalBytes += Batches.weight(batch);
     chain = batch.chain();
     head = batch.through();
+  }
+
+  /** For a while keeps some seconds of log past its limit, as others may take it from here. */
+  public void lend() {
+    lendsUntilNanos = clock.nanos() + LENDING_NANOS;
   }
 
   /** Empties the window and puts its head at this position. */
@@ -155,9 +167,12 @@ public final class Window {
   }
 
   private void evict(long now, long keptBytes, long youngBytes) {
+    long lentBytes =
+        now < lendsUntilNanos ? Math.min(LENT_BYTES, heapShareBytes.getAsLong()) - keptBytes : 0;
     while (start < batches.size()) {
       Arrival oldest = arrivals.get(start);
-      long grace = now - oldest.nanos() < YOUNG_NANOS ? youngBytes : 0;
+      long age = now - oldest.nanos();
+      long grace = age < YOUNG_NANOS ? youngBytes : age < LENT_NANOS ? Math.max(0, lentBytes) : 0;
       if (totalBytes - oldest.bytesBefore() - keptBytes <= grace) {
         break;
       }

@@ -54,6 +54,20 @@ final class AdmissionQueue {
 
   private static final long EASE_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** A child's frames may be 100 ms apart, so most looks find none on its way. */
+  private static final long LATE_ACK_VALID_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Raft's word of a queue is about this old when it comes. */
+  private static final long RAFT_LAG_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** So many in quick succession may be too many, although each lacks little. */
+  private static final int CROWD = 8;
+
+  private static final int GIVE_WAY_ONE_IN = 3;
+
+  /** So many ask little of a stand-in. Only a delay that stands leaves it more. */
+  private static final int CHILDREN_A_STAND_IN = 16;
+
   private static final long PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CALM_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -97,6 +111,10 @@ final class AdmissionQueue {
   private long waitedNanos = Live.NEVER;
   private long caughtUpNanos = Live.NEVER;
   private long easedUntilNanos = Live.NEVER;
+  private long lateAckNanos = Live.NEVER;
+  private long relievedNanos = Live.NEVER;
+  private long addedNanos = Live.NEVER;
+  private int newcomers;
   private int easedCount;
   private boolean delayed;
   private boolean looking;
@@ -113,13 +131,21 @@ final class AdmissionQueue {
     this.feeder = feeder;
   }
 
-  /** Starts the child at once, or tells it that it waits. */
-  void add(Child child) {
+  /**
+   * Starts the child at once, or tells it that it waits.
+   *
+   * @param connected the table's connections, with the idle ones: a crowd may be right behind it
+   */
+  void add(Child child, int connected) {
     long now = env.clock().nanos();
     if (line.isEmpty()) {
       beginPeriod(now);
     }
-    if (fed.size() < Overload.ALWAYS_FED && line.isEmpty() && now - waitedNanos > CALM_NANOS) {
+    boolean unpaced =
+        fed.isEmpty()
+            || (fed.size() < Overload.FEW && (connected <= Overload.FEW || !rate.isSpent()));
+    child.lacksStandIn = false;
+    if (unpaced && line.isEmpty() && now - waitedNanos > CALM_NANOS) {
       start(child);
     } else if (line.isEmpty() && hasRoom(now) && fed.size() < share()) {
       // It must not hear of a line unless it is left in one.
@@ -130,6 +156,11 @@ final class AdmissionQueue {
       line.add(child);
       count();
       feeder.stop(child);
+    }
+    newcomers = now - addedNanos < PERIOD_NANOS ? newcomers + 1 : 1;
+    addedNanos = now;
+    if (newcomers >= CROWD || !line.isEmpty()) {
+      load.onCrowd(now);
     }
     lookSoon();
   }
@@ -148,7 +179,7 @@ final class AdmissionQueue {
 
   private void count() {
     waiting = line.size();
-    part.count(children, fed.size());
+    part.count(children, fed.size(), waiting);
   }
 
   /** See {@link OriginLoad#roundNanos}. */
@@ -157,7 +188,7 @@ final class AdmissionQueue {
   }
 
   private int share() {
-    return Math.max(Overload.ALWAYS_FED, load.share());
+    return Math.max(Overload.FEW, load.share());
   }
 
   boolean isWaiting(Child child) {
@@ -191,9 +222,28 @@ final class AdmissionQueue {
     return delayed;
   }
 
+  /** A few children of each of many tables can fill the link too. */
+  void beforeRound() {
+    if (!looking && isCrowdingRaft()) {
+      lookSoon();
+    }
+  }
+
+  private boolean isCrowdingRaft() {
+    long now = env.clock().nanos();
+    return fed.size() > 1
+        && (load.fedLinks() > Overload.FEW || load.isShedding(now))
+        && load.raftQueueNanos(now) >= Overload.TARGET_NANOS;
+  }
+
   private void lookSoon() {
     if (!looking
-        && (fed.size() >= Overload.ALWAYS_FED || !line.isEmpty() || delayed || gaps.isScarce())) {
+        && (fed.size() >= Overload.FEW
+            || !line.isEmpty()
+            || delayed
+            || gaps.isScarce()
+            || rate.isSpent()
+            || isCrowdingRaft())) {
       looking = true;
       long dueNanos = env.clock().nanos() + LOOK_EVERY.toNanos();
       // As a task it waits behind the frames that are still to be written.
@@ -206,12 +256,18 @@ final class AdmissionQueue {
     standInsWith.clear();
     long now = env.clock().nanos();
     long ofNodeNanos = load.onLook(now - dueNanos, now);
-    long lateNanos = fed.size() < Overload.ALWAYS_FED ? 0 : ofNodeNanos;
-    long linkNanos = linkDelayNanos();
-    if (linkNanos >= Overload.TARGET_NANOS && now >= easedUntilNanos) {
+    long lateNanos = fed.size() < Overload.FEW ? 0 : ofNodeNanos;
+    long ackNanos = ackDelayNanos(now);
+    long linkNanos = fed.size() < Overload.FEW ? 0 : ackNanos;
+    // Raft may be late for want of a core, and children for their own links. Both show a full link.
+    long queueNanos = now - lateAckNanos < LATE_ACK_VALID_NANOS ? load.raftQueueNanos(now) : 0;
+    boolean linkIsFull = queueNanos >= Overload.TARGET_NANOS;
+    if (linkIsFull && (!line.isEmpty() || load.isShedding(now)) && now >= relievedNanos) {
+      giveWayToRaft(queueNanos, now);
+    } else if (linkNanos >= Overload.TARGET_NANOS && now >= easedUntilNanos) {
       ease(now);
     }
-    long delayNanos = Math.max(lateNanos, linkNanos);
+    long delayNanos = Math.max(lateNanos, Math.max(linkNanos, queueNanos));
     delayed = delayNanos >= Overload.TARGET_NANOS;
     delayedNanos = delayed ? now : delayedNanos;
     if (delayNanos > STUCK_CHILD_NANOS) {
@@ -222,9 +278,13 @@ final class AdmissionQueue {
               .toList());
     }
     int excess =
-        overload.onDelay(now - caughtUpNanos < DRAIN_NANOS ? 0 : delayNanos, fed.size(), now);
+        overload.onDelay(
+            now - caughtUpNanos < DRAIN_NANOS ? 0 : delayNanos,
+            fed.size(),
+            linkIsFull ? 1 : Overload.FEW,
+            now);
     if (excess > 0) {
-      shed(excess, lateNanos >= Overload.TARGET_NANOS);
+      shed(excess, linkIsFull || lateNanos >= Overload.TARGET_NANOS);
       LOG.warn(
           "frames are delayed by {} ms: feeding {} subscribers, while {} wait and ask every {} ms",
           delayNanos / 1_000_000,
@@ -244,9 +304,10 @@ final class AdmissionQueue {
     if (now - Math.max(waitedNanos, delayedNanos) > CALM_NANOS) {
       overload.forget();
     }
-    rate.onLook(delayed);
+    boolean raftMetQueue = now - relievedNanos < EASE_NANOS;
+    rate.onLook(delayed, load.tablesWithLine(), raftMetQueue);
     admit(now);
-    gaps.onLook(!line.isEmpty(), delayed);
+    gaps.onLook(!line.isEmpty(), delayed, load.tablesWithLine(), raftMetQueue);
     lookSoon();
   }
 
@@ -256,13 +317,40 @@ final class AdmissionQueue {
    */
   private void ease(long now) {
     if (line.stream().limit(FRONT).anyMatch(child -> hasStandIn(child, now))) {
-      easedUntilNanos = now + EASE_NANOS;
-      stop(
+      handToStandIns(
           fed.reversed().stream()
-              .limit(Math.min(fed.size() / 5, fed.size() - Overload.ALWAYS_FED))
-              .toList());
-      easedCount = fed.size();
+              .limit(Math.min(fed.size() / 5, fed.size() - Overload.FEW))
+              .toList(),
+          now);
     }
+  }
+
+  /**
+   * The same when Raft meets the delay, without waiting to see whether it stands. Those that have
+   * no stand-in go only for more than the delay that catching up causes.
+   */
+  private void giveWayToRaft(long queueNanos, long now) {
+    relievedNanos = now + RAFT_LAG_NANOS + Math.min(queueNanos, DRAIN_NANOS);
+    int spare = fed.size() - Math.ceilDiv(fed.size() + line.size(), CHILDREN_A_STAND_IN);
+    List<Child> newest =
+        fed.reversed().stream()
+            .filter(child -> !child.lacksStandIn || queueNanos >= 2 * Overload.TARGET_NANOS)
+            .limit(Math.max(0, Math.min(spare, Math.ceilDiv(fed.size(), GIVE_WAY_ONE_IN))))
+            .toList();
+    if (!newest.isEmpty()) {
+      handToStandIns(newest, now);
+      LOG.info(
+          "Raft's messages wait {} ms: feeding {} subscribers, while {} use stand-ins",
+          queueNanos / 1_000_000,
+          fed.size(),
+          line.size());
+    }
+  }
+
+  private void handToStandIns(List<Child> handed, long now) {
+    easedUntilNanos = now + EASE_NANOS;
+    stop(handed);
+    easedCount = fed.size();
   }
 
   /** Past so many, a child is fed only once stand-ins have had their time and have failed it. */
@@ -289,18 +377,19 @@ final class AdmissionQueue {
   private void endPeriod(long now) {
     double sentBytes = (double) (feeder.sentBytes() - sentBeforePeriod);
     if (delayedNanos > periodNanos && caughtUpBytes < MIN_SPARE_SHARE * sentBytes) {
-      overload.holdAt(fed.size(), now);
+      overload.holdAt(Math.max(1, fed.size()), now);
     }
     beginPeriod(now);
   }
 
   /** The upper quartile, so that a few slow children do not count, and most need have no frame. */
-  private long linkDelayNanos() {
-    if (fed.size() < Overload.ALWAYS_FED) {
+  private long ackDelayNanos(long now) {
+    if (fed.isEmpty()) {
       return 0;
     }
     long[] delays = fed.stream().mapToLong(Child::sendDelayNanos).sorted().toArray();
-    return delays.length == 0 ? 0 : delays[(delays.length - 1) * 3 / 4];
+    lateAckNanos = delays[delays.length - 1] > LOOK_EVERY.toNanos() ? now : lateAckNanos;
+    return delays[(delays.length - 1) * 3 / 4];
   }
 
   /**
@@ -320,6 +409,7 @@ final class AdmissionQueue {
       fed.remove(child);
       line.addFirst(child);
       child.linedNanos = env.clock().nanos();
+      load.onShed(child.linedNanos);
     }
     count();
     stopped.forEach(feeder::stop);
@@ -336,6 +426,8 @@ final class AdmissionQueue {
       } else if (next.sendDelayNanos() > LOOK_EVERY.toNanos()) {
         clogged++;
       } else {
+        next.lacksStandIn = fed.size() >= most;
+        load.onCrowd(now);
         advance(next);
       }
     }

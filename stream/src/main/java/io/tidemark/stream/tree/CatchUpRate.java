@@ -11,15 +11,27 @@ final class CatchUpRate {
   private static final double MIN_BYTES = 256;
   private static final double MAX_BYTES = 8 << 20;
   private static final double GROWTH = 1.1;
+
+  /**
+   * A delay shows ten looks after its cause, and by then the usual growth has more than doubled.
+   */
+  private static final double WARY_GROWTH = 1.02;
+
   private static final double CUT = 0.85;
 
   private double bytesALook = FIRST_BYTES;
   private double creditBytes = FIRST_BYTES;
+  private boolean wary;
 
-  void onLook(boolean delayed) {
-    double factor = delayed ? CUT : isSpent() ? GROWTH : 1;
+  /**
+   * @param tables how many share the link, each of which takes its part of the allowance
+   * @param raftMetQueue whether the link has lately been so full that it held Raft up
+   */
+  void onLook(boolean delayed, int tables, boolean raftMetQueue) {
+    wary = raftMetQueue;
+    double factor = delayed ? CUT : !isSpent() ? 1 : wary ? WARY_GROWTH : GROWTH;
     bytesALook = Math.clamp(bytesALook * factor, MIN_BYTES, MAX_BYTES);
-    creditBytes = Math.min(creditBytes, 0) + bytesALook;
+    creditBytes = Math.min(creditBytes, 0) + bytesALook / tables;
   }
 
   boolean isSpent() {
@@ -32,7 +44,7 @@ final class CatchUpRate {
 
   /** After a pause the live stream may leave far less. */
   void restart() {
-    bytesALook = FIRST_BYTES;
-    creditBytes = FIRST_BYTES;
+    bytesALook = wary ? Math.min(bytesALook, FIRST_BYTES) : FIRST_BYTES;
+    creditBytes = bytesALook;
   }
 }

@@ -80,6 +80,9 @@ final class Child implements Link.Receiver {
 
   int standInsFailed;
 
+  /** Whether it was taken from the line because no stand-in kept it current. */
+  boolean lacksStandIn;
+
   private boolean skipped;
   private boolean closed;
 

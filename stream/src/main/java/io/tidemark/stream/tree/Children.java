@@ -90,7 +90,9 @@ public final class Children {
     load = settings.audience().get().load();
     admission = new AdmissionQueue(env, load, new Feeder());
     link = new FullLink(env.clock());
-    lanes = new ParentLanes(env, self.role(), live, settings, this::serveRound);
+    lanes =
+        new ParentLanes(
+            env, self.role(), live, settings, () -> admission.waiting() > 0, this::serveRound);
     offered = live::catalog;
     frames =
         new Frames(
@@ -104,7 +106,7 @@ public final class Children {
             () -> draining,
             this::isFullFor,
             this::millisWithoutLane);
-    vouchers = new VoucherRounds(env, live.window(), frames, admission);
+    vouchers = new VoucherRounds(env, live.window(), frames, admission, load);
     asks = new Asks(env, live.window(), frames, settings);
     backlog = new CatchUpQueue(env.loop(), frames);
   }
@@ -136,9 +138,9 @@ public final class Children {
     return admission.gaps;
   }
 
-  /** See {@link OriginLoad#onRaftDelay}. Safe on any thread. */
-  public void onRaftDelay(Duration delay) {
-    load.onRaftDelay(delay, env.clock().nanos());
+  /** What the subscribers of all of an origin's tables cost it. Safe on any thread. */
+  public OriginLoad load() {
+    return load;
   }
 
   /** Sends the children whatever is new, as soon as their lanes allow. */
@@ -211,7 +213,7 @@ public final class Children {
     if (self.role() != Role.ORIGIN || !child.needsAdmission()) {
       startFeeding(child);
     } else {
-      admission.add(child);
+      admission.add(child, all.size());
     }
   }
 
@@ -325,6 +327,8 @@ public final class Children {
   private void serveRound(Collection<Child> children) {
     if (self.role() == Role.RELAY) {
       link.beforeRound(children);
+    } else {
+      admission.beforeRound();
     }
     serve(children, /* coded= */ true);
   }

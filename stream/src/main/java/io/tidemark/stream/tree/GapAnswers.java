@@ -18,10 +18,10 @@ final class GapAnswers implements SpareLink {
   private final CatchUpRate rate = new CatchUpRate();
   private boolean scarce;
 
-  void onLook(boolean anyInLine, boolean delayed) {
+  void onLook(boolean anyInLine, boolean delayed, int tables, boolean raftMetQueue) {
     scarce = anyInLine;
     if (scarce) {
-      rate.onLook(delayed);
+      rate.onLook(delayed, tables, raftMetQueue);
     }
     release();
     if (!scarce) {

@@ -9,8 +9,8 @@ import java.time.Duration;
  * passes is a pause or a large write. See journal/no-relay-left.md.
  */
 final class Overload {
-  /** So few are always fed. Their delays would say more of them than of the origin. */
-  static final int ALWAYS_FED = 16;
+  /** The delays of so few say more of them than of the origin, unless Raft meets them too. */
+  static final int FEW = 16;
 
   /** Writes and ticks share the link and wait as long, so past this nobody is added. */
   static final long TARGET_NANOS = Duration.ofMillis(25).toNanos();
@@ -41,8 +41,8 @@ final class Overload {
   private long heldUntilNanos = Live.NEVER;
 
   /** Takes a measurement, and returns how many of those that are fed must stop. */
-  int onDelay(long delayNanos, int fed, long now) {
-    if (delayNanos < SHED_NANOS || fed <= ALWAYS_FED || now < drainedNanos) {
+  int onDelay(long delayNanos, int fed, int floor, long now) {
+    if (delayNanos < SHED_NANOS || fed <= floor || now < drainedNanos) {
       highSinceNanos = Live.NEVER;
       return 0;
     }
@@ -56,7 +56,7 @@ final class Overload {
       return 0;
     }
     drainedNanos = now + Math.min(delayNanos, MAX_DRAIN_NANOS);
-    holdAt(fed - Math.ceilDiv(fed, SHED_ONE_IN), now);
+    holdAt(Math.max(floor, fed - Math.ceilDiv(fed, SHED_ONE_IN)), now);
     return fed - limit;
   }
 
@@ -66,7 +66,7 @@ final class Overload {
     long longer = now < heldUntilNanos ? 0 : holdNanos * HOLD_GROWTH;
     holdNanos = Math.clamp(longer, FIRST_HOLD_NANOS, MAX_HOLD_NANOS);
     heldUntilNanos = now + holdNanos;
-    limit = Math.max(ALWAYS_FED, count);
+    limit = count;
   }
 
   boolean isAtLimit(int fed, long now) {

@@ -4,6 +4,7 @@ import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 
@@ -11,17 +12,22 @@ import java.util.stream.Gatherers;
  * Spreads a round of an origin's frames over its interval. Sent at once, a thousand would hold the
  * link and the thread for most of that time, with every write waiting behind them.
  */
-record PacedRound(Loop loop, Consumer<Collection<Child>> send) {
+record PacedRound(Loop loop, BooleanSupplier scarce, Consumer<Collection<Child>> send) {
   /** At the usual rate, their frames take 2 ms of the thread and up to 5 ms of a gigabit. */
   private static final int GROUP = 64;
 
+  /** A link that is nearly full takes most of the interval for a round, however few are in it. */
+  private static final int SCARCE_GAP_MILLIS = 10;
+
   /** Serves the members of one lane. */
   void serve(Collection<Child> members) {
-    List<List<Child>> groups = members.stream().gather(Gatherers.windowFixed(GROUP)).toList();
-    Lane lane = groups.isEmpty() ? null : groups.getFirst().getFirst().lane;
+    Lane lane = members.isEmpty() ? null : members.iterator().next().lane;
     if (lane == null) {
       return;
     }
+    int turns = Math.max(1, lane.intervalMillis() / SCARCE_GAP_MILLIS);
+    int size = scarce.getAsBoolean() ? Math.min(GROUP, Math.ceilDiv(members.size(), turns)) : GROUP;
+    List<List<Child>> groups = members.stream().gather(Gatherers.windowFixed(size)).toList();
     Duration gap = Duration.ofMillis(lane.intervalMillis()).dividedBy(groups.size());
     send.accept(groups.getFirst());
     for (int i = 1; i < groups.size(); i++) {

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -51,12 +52,18 @@ final class ParentLanes {
   private volatile int askedMillis;
 
   ParentLanes(
-      Env env, Role role, Live live, StreamSettings settings, Consumer<Collection<Child>> serve) {
+      Env env,
+      Role role,
+      Live live,
+      StreamSettings settings,
+      BooleanSupplier scarce,
+      Consumer<Collection<Child>> serve) {
     this.env = env;
     this.live = live;
     audience = settings.audience().get().join();
     serveRelays = serve;
-    serveSubscribers = role == Role.ORIGIN ? new PacedRound(env.loop(), serve)::serve : serve;
+    serveSubscribers =
+        role == Role.ORIGIN ? new PacedRound(env.loop(), scarce, serve)::serve : serve;
     perRelayNanos = settings.frameTimePerChild().toNanos();
     perSubscriberNanos = perRelayNanos * (role == Role.ORIGIN ? ORIGIN_SLOWDOWN : 1);
     usual = open((int) settings.frameInterval().toMillis(), this::roundNanos, serveSubscribers);

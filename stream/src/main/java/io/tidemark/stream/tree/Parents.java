@@ -321,6 +321,10 @@ final class Parents implements Parent.Owner {
     long now = env.clock().nanos();
     parent.pace(askedMillis.getAsInt());
     parent.follow(live.head(), true, now);
+    if (self.role() == Role.SUBSCRIBER && parent.node.role() == Role.ORIGIN) {
+      // It may be named as a stand-in.
+      live.window().lend();
+    }
     // A table server has a primary for each of its parts.
     Consumer<String> log = self.role() == Role.TABLE_SERVER ? LOG::debug : LOG::info;
     log.accept(

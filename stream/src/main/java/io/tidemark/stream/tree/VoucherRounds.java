@@ -2,6 +2,7 @@ package io.tidemark.stream.tree;
 
 import io.tidemark.core.Node;
 import io.tidemark.core.io.Env;
+import io.tidemark.stream.OriginLoad;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Window;
 import java.time.Duration;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * vouchers, and a host's answers share a packet.
  *
  * <p>This loop also carries the log to the origin's own table, for which writes wait. So answers go
- * by short turns, and take at most a third of its time however many ask.
+ * by short turns, and take at most a third of its time however many ask, and one core for all
+ * tables.
  */
 final class VoucherRounds {
   private static final long BEAT_NANOS = Duration.ofMillis(Lane.LONGEST_MILLIS).toNanos();
@@ -42,6 +44,7 @@ final class VoucherRounds {
   private final Window window;
   private final Frames frames;
   private final AdmissionQueue admission;
+  private final OriginLoad load;
   private final Map<Child, Up.Vouch> awaitingBeat = new LinkedHashMap<>();
   private final SequencedMap<Child, Up.Vouch> due = new LinkedHashMap<>();
 
@@ -51,7 +54,8 @@ final class VoucherRounds {
   private long restedNanos = Live.NEVER;
   private boolean turnDue;
 
-  VoucherRounds(Env env, Window window, Frames frames, AdmissionQueue admission) {
+  VoucherRounds(Env env, Window window, Frames frames, AdmissionQueue admission, OriginLoad load) {
+    this.load = load;
     this.env = env;
     this.window = window;
     this.frames = frames;
@@ -109,7 +113,10 @@ final class VoucherRounds {
     answerSome(behind);
     frames.endRound();
     long now = env.clock().nanos();
-    restedNanos = now + Math.min(REST_A_TURN * (now - began), LONGEST_REST_NANOS);
+    restedNanos =
+        Math.max(
+            now + Math.min(REST_A_TURN * (now - began), LONGEST_REST_NANOS),
+            load.onAnswered(began, now));
     turnSoon();
   }
 

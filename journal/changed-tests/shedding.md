@@ -1,0 +1,6 @@
+# Tests that shedding changed
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `StandInStoriesTest.allHaveAdoptedItWithinAMinuteOnOtherSeeds` | It is no longer expected to fail | Its seeds, load and limit are the same. It began to pass with [the new admission](../shedding-before-sickness.md), and we did not find out which part did that |
+| `found/stress/strain.py` | Its machines have addresses of another private range | Nothing else differs |

@@ -18,6 +18,7 @@ import io.tidemark.replica.Checkpoint.Placed;
 import io.tidemark.replica.Checkpoint.Unplaced;
 import io.tidemark.replica.CheckpointFile.Saved;
 import io.tidemark.store.Table;
+import io.tidemark.store.ViewExpiredException;
 import io.tidemark.store.file.LeftState;
 import java.io.IOException;
 import java.util.HashSet;
@@ -664,13 +665,26 @@ final class Checkpoints implements Keeper {
               } else if (error == null) {
                 onDurable(saved, bytesAt);
               } else if (!gaveWay) {
-                problem = "could not write a checkpoint: " + Failures.describe(error);
-                schedule.outdated();
-                afterFailure();
+                onFailure(error);
               }
               parts.env().workers().execute(finished);
             },
             parts.env().loop());
+  }
+
+  /**
+   * A try at a version that does not fit ends the checkpoint's scan, and so does the drain after
+   * it. The last checkpoint and its log are then the way back, and the disk is not at fault.
+   */
+  private void onFailure(Throwable error) {
+    boolean keepsLog =
+        Failures.cause(error) instanceof ViewExpiredException
+            && (problem.isEmpty() || parts.state().readers().warned());
+    problem = "could not write a checkpoint: " + Failures.describe(error);
+    schedule.outdated();
+    if (!keepsLog) {
+      afterFailure();
+    }
   }
 
   private void onDurable(Saved saved, long bytesAt) {

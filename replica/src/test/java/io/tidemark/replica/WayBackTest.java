@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.Change;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.store.AttachedTable;
+import io.tidemark.store.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -134,6 +135,36 @@ class WayBackTest {
       sim.runUntil(host.replica::ready, ofSeconds(60));
       versions.assertShows(host.replica.table(), 3);
     }
+  }
+
+  @Test
+  void aCheckpointThatOnceLosesItsScanToALackOfMemoryLeavesTheLastOneItsLog() {
+    versions.feed.onDisk = true;
+    try (var host = new Host(sim, versions)) {
+      host.start();
+      sim.runUntil(() -> host.checkpoints.checkpointOfTable() != null, ofSeconds(30));
+      long needed = host.keepsLogAfter;
+      sim.host("origin").workerDelay(ofSeconds(2));
+      host.checkpoints.checkpointSoon();
+
+      endNextScan(host);
+      assertThat(host.replica.health().reason()).contains("could not write a checkpoint");
+      assertThat(host.keepsLogAfter).isEqualTo(needed);
+
+      endNextScan(host);
+      assertThat(host.keepsLogAfter).as("the log does not grow for ever").isGreaterThan(needed);
+    }
+  }
+
+  private void endNextScan(Host host) {
+    Table table = host.replica.table();
+    sim.runUntil(table::isScanned, ofSeconds(60));
+    versions.write();
+    while (table.isScanned()) {
+      sim.runFor(ofMillis(10));
+      table.expireScans();
+    }
+    sim.runFor(ofSeconds(4));
   }
 
   private void afterARollbackThatOverflows(Path sharedFile, Consumer<Host> then) {

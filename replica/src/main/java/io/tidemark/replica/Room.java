@@ -98,6 +98,12 @@ final class Room {
     return answer == Answer.GO && sameHistory ? startBeside(manifest) : answer;
   }
 
+  /** A host of many tables loads only a few at a time. Nobody is woken when that changes. */
+  boolean awaitsOtherTables() {
+    return !table.loaded()
+        && !parts.budget().account().startFirstLoad(this, parts.env().clock().nanos());
+  }
+
   private Answer find(Manifest manifest, boolean due, Admission admission) {
     boolean serving = parts.state().hasReaders();
     boolean failedBeside = outcomes.failedBeside(step);

@@ -366,7 +366,7 @@ final class Staging implements StageBuilder.Owner {
       table.work(StageBuilder.FILL_PIECE);
       return true; // What the last stage left behind still counts against the cap.
     }
-    if (table.awaitsAttachedViews()) {
+    if (table.awaitsAttachedViews() || room.awaitsOtherTables()) {
       scheduled = parts.env().loop().schedule(VIEWS_POLL, this::slice);
       return false;
     }

@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What the tables of one host share for their background work: the processor time that it has
- * spent, and the turn to stage a whole version when there is no memory for two at once. Safe on any
- * thread.
+ * spent, the turn to stage a whole version when there is no memory for two at once, and the heap
+ * for first loads. Safe on any thread.
  */
 public final class StagingAccount {
   /** A table that fails gives nothing back, so its turn ends unless it is renewed. */
@@ -17,9 +17,15 @@ public final class StagingAccount {
   /** A table never waits for one that is so many times as large. */
   private static final int MUCH_LARGER = 10;
 
+  static final int FIRST_LOADS = 12;
+
+  /** A load that is large, or waits for a source, keeps the others waiting for no longer. */
+  private static final long FIRST_LOAD_NANOS = Duration.ofSeconds(2).toNanos();
+
   final AtomicLong paidUpAtNanos = new AtomicLong();
   private final int tables;
   private final Map<Object, Turn> turns = new HashMap<>();
+  private final Map<Object, Long> loadingSinceNanos = new HashMap<>();
 
   private record Turn(long bytes, long renewedNanos) {}
 
@@ -42,11 +48,21 @@ public final class StagingAccount {
     return turns.containsKey(stage);
   }
 
+  /** Whether a table that has no rows yet may start to load. Each load takes heap until it ends. */
+  synchronized boolean startFirstLoad(Object stage, long nowNanos) {
+    loadingSinceNanos.values().removeIf(since -> nowNanos - since > FIRST_LOAD_NANOS);
+    if (loadingSinceNanos.size() < FIRST_LOADS) {
+      loadingSinceNanos.putIfAbsent(stage, nowNanos);
+    }
+    return loadingSinceNanos.containsKey(stage);
+  }
+
   synchronized void renewTurn(Object stage, long nowNanos) {
     turns.computeIfPresent(stage, (_, turn) -> new Turn(turn.bytes, nowNanos));
   }
 
   synchronized void endTurn(Object stage) {
+    loadingSinceNanos.remove(stage);
     turns.remove(stage);
   }
 }

@@ -68,6 +68,15 @@ final class Host implements AutoCloseable {
 
   /** Starts a process where none is running. */
   void launch() {
+    launch(new Pacer(costly(versions.env, () -> pieceCost), settings.stagingCores()));
+  }
+
+  /** The same for one of several tables. */
+  void launch(StagingAccount shared) {
+    launch(new Pacer(versions.env, settings.stagingCores(), shared));
+  }
+
+  private void launch(Pacer pacer) {
     Env env = versions.env;
     Table rows = open(env.clock());
     rows.holdGroups(groups);
@@ -78,7 +87,7 @@ final class Host implements AutoCloseable {
             versions.chunks,
             rows,
             settings,
-            new Pacer(costly(env, () -> pieceCost), settings.stagingCores()),
+            pacer,
             observer,
             new Target.ByRollout("s"),
             new Errands(),

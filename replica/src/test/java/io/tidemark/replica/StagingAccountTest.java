@@ -2,6 +2,7 @@ package io.tidemark.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.simkit.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,36 @@ class StagingAccountTest {
 
     assertThat(account.takeTurn("second", 900, 1100, seconds(20))).isFalse();
     assertThat(account.takeTurn("second", 900, 1100, seconds(30))).isTrue();
+  }
+
+  @Test
+  void aFirstLoadWaitsUntilAnotherHasEndedOrHasHadItsTime() {
+    for (int load = 0; load < StagingAccount.FIRST_LOADS; load++) {
+      assertThat(account.startFirstLoad(load, 0)).isTrue();
+    }
+    assertThat(account.startFirstLoad(0, seconds(1))).as("it has its turn").isTrue();
+    assertThat(account.startFirstLoad("next", seconds(1))).isFalse();
+
+    account.endTurn(0);
+    assertThat(account.startFirstLoad("next", seconds(1))).isTrue();
+    assertThat(account.startFirstLoad("last", seconds(1))).isFalse();
+    assertThat(account.startFirstLoad("last", seconds(3))).isTrue();
+  }
+
+  @Test
+  void aHostWhoseTurnsAreTakenLoadsOnlyOnceOneIsFree() {
+    var sim = new Simulation(1);
+    try (var host = new Host(sim, new Versions(sim.host("origin"), sim.random()))) {
+      for (int load = 0; load < StagingAccount.FIRST_LOADS; load++) {
+        account.startFirstLoad(load, sim.host("origin").env().clock().nanos());
+      }
+      host.launch(account);
+      sim.runFor(Duration.ofSeconds(1));
+      assertThat(host.replica.table().loaded()).isFalse();
+
+      account.endTurn(0);
+      sim.runUntil(host.replica::ready, Duration.ofMillis(500));
+    }
   }
 
   private static long seconds(int count) {

@@ -146,9 +146,12 @@ final class DrainPilot implements Decider {
   private static Map<Node, Report> asking(Control control, List<Permit> held, Survey survey) {
     Set<String> holders = holders(held);
     var asking = new HashMap<Node, Report>();
-    for (Node host : control.roster().nodes(Role.SUBSCRIBER)) {
-      Report report = survey.heard(host.name());
-      if (report != null
+    for (String name : survey.notable().get()) {
+      Node host = control.roster().nodes().get(name);
+      Report report = survey.heard(name);
+      if (host != null
+          && host.role() == Role.SUBSCRIBER
+          && report != null
           && report.health().drainRequest() != 0
           && !holders.contains(host.name())
           && !isPausedAt(control, report)) {

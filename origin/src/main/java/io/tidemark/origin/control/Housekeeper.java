@@ -39,7 +39,7 @@ final class Housekeeper implements Decider {
     }
     long now = wallMillis.getAsLong();
     NavigableSet<Long> loading =
-        survey.heard(Role.SUBSCRIBER).stream()
+        survey.heardNotable(Role.SUBSCRIBER).stream()
             .map(report -> report.health().loadingAt())
             .filter(position -> position >= control.logAfter())
             .collect(Collectors.toCollection(TreeSet::new));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -31,8 +32,14 @@ final class RosterKeeper implements Decider {
   @Override
   public Optional<Command> decide(Control control, UUID logId, Survey survey) {
     Roster roster = control.roster();
+    var names = new TreeSet<>(survey.notable().get());
+    names.addAll(roster.benched());
+    if (roster.nodes().size() >= Roster.MAX_NODES) {
+      names.addAll(roster.nodes().keySet());
+    }
+    List<Node> listed = names.stream().map(roster.nodes()::get).filter(Objects::nonNull).toList();
     List<Node> joined =
-        survey.sightings().keySet().stream()
+        names.stream()
             .map(survey::counted)
             .filter(Objects::nonNull)
             .filter(node ->
@@ -43,14 +50,14 @@ final class RosterKeeper implements Decider {
             .toList();
     boolean anyHeard = !survey.heard(Role.RELAY).isEmpty();
     List<String> left =
-        roster.nodes().values().stream()
+        listed.stream()
             .filter(node -> node.role() != Role.ORIGIN && gone(node, roster, survey, anyHeard))
             .map(Node::name)
             .limit(Roster.MAX_PER_ENTRY)
             .toList();
     // When no relay at all is heard, it is more likely the origins that are cut off, and once the
     // first is heard again the rest get the usual time to follow.
-    Set<String> reached = regionsInTouch(survey);
+    Set<String> reached = regionsInTouch(listed, survey);
     boolean judges =
         inTouch.lasted(anyHeard, settings.relaySilence(), survey.nowNanos()) && anyHeard;
     Predicate<Node> silent =
@@ -59,7 +66,7 @@ final class RosterKeeper implements Decider {
                 && reached.contains(relay.region())
                 && survey.silentFor(relay.name()).compareTo(settings.relaySilence()) > 0;
     List<String> benched =
-        roster.nodes().values().stream()
+        listed.stream()
             .filter(node -> node.role() != Role.ORIGIN)
             .filter(node ->
                 survey.hasLeft(node.name()) || (node.role() == Role.RELAY && silent.test(node)))
@@ -73,14 +80,16 @@ final class RosterKeeper implements Decider {
   }
 
   /**
-   * Those from which some node has been heard for the usual time. One that is wholly silent is more
+   * The relays' regions from which some node has been heard for the usual time. One that is wholly silent is more
    * likely cut off, and without its relays each of its nodes would then fetch from afar.
    */
-  private Set<String> regionsInTouch(Survey survey) {
+  private Set<String> regionsInTouch(List<Node> listed, Survey survey) {
     Set<String> heard =
-        survey.sightings().values().stream()
-            .filter(survey::present)
-            .map(sighting -> sighting.report().node().region())
+        listed.stream()
+            .filter(node -> node.role() == Role.RELAY)
+            .map(Node::region)
+            .distinct()
+            .filter(region -> isHeard(region, survey))
             .collect(Collectors.toCollection(HashSet::new));
     regions.keySet().retainAll(heard);
     heard.removeIf(region ->
@@ -88,6 +97,12 @@ final class RosterKeeper implements Decider {
             .computeIfAbsent(region, _ -> new Stopwatch())
             .lasted(region, settings.relaySilence(), survey.nowNanos()));
     return heard;
+  }
+
+  private static boolean isHeard(String region, Survey survey) {
+    return survey.heard(Role.RELAY).stream().anyMatch(it -> it.node().region().equals(region))
+        || survey.sightings().values().stream()
+            .anyMatch(it -> survey.present(it) && it.outline().node().region().equals(region));
   }
 
   /** A silent node may still serve, so it gives up its place only when no other is left. */

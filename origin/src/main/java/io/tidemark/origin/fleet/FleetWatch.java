@@ -6,26 +6,39 @@ import io.tidemark.core.Problem;
 import io.tidemark.core.Role;
 import io.tidemark.core.Tick;
 import io.tidemark.core.io.Clock;
+import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the newest report of each node, and knows how far to trust them. Safe on any thread. */
+/**
+ * Keeps the newest report of each node, and knows how far to trust them. The heartbeat of a
+ * {@linkplain Survey steady} host only renews its sighting. Any other is made whole, and heard as a
+ * report. Safe on any thread.
+ */
 public final class FleetWatch {
   /** Longer than an election, so that one does not count as having been away. */
   private static final Duration AWAY = Duration.ofSeconds(3);
 
   private static final Duration STRANGER_LIFETIME = Duration.ofMinutes(10);
+
+  /** Longer than a {@link io.tidemark.stream.Shortener} keeps one that it has no use for. */
+  private static final Duration BASIS_LIFETIME = Duration.ofSeconds(30);
+
+  /** Enough for a whole fleet to restart. */
+  private static final long PROCESSES_A_NAME = 2;
 
   private final Clock clock;
   private final int capacity;
@@ -36,6 +49,14 @@ public final class FleetWatch {
   private final Map<String, Namesakes> byName = new HashMap<>();
   private final Map<String, Sighting> outranked = new ConcurrentHashMap<>();
   private final Set<String> unsettled = ConcurrentHashMap.newKeySet();
+  private final Set<String> notable = ConcurrentHashMap.newKeySet();
+
+  /** By {@link Heartbeat#process}, whether or not it counts. */
+  private final Map<Long, Sighting> byProcess = new HashMap<>();
+
+  /** The roster with which the steady hosts were last compared. */
+  private volatile Map<String, Node> reviewed = Map.of();
+
   private final HeadTimes headTimes = new HeadTimes();
   private volatile @Nullable Contact contact;
 
@@ -61,15 +82,91 @@ public final class FleetWatch {
    */
   public synchronized void hear(List<Report> reports) {
     long now = clock.nanos();
-    Map<String, Node> counted = enrolled.get();
     for (Report report : reports) {
-      Node node = report.node();
-      if (outranks(counted.get(node.name()), node)) {
-        passOver(report, now);
-      } else if (node.role() != Role.ORIGIN) {
-        hear(report, now);
+      hear(report, Heartbeat.processOf(report), report.sequence(), now);
+    }
+  }
+
+  /** The same for heartbeats. Returns false if it lacks the basis of any that is new. */
+  public synchronized boolean hearHeartbeats(List<Heartbeat> beats) {
+    long now = clock.nanos();
+    long version = rolling.getAsLong();
+    boolean whole = true;
+    for (Heartbeat beat : beats) {
+      Sighting last = byProcess.get(beat.process());
+      if (last == null || last.basis != beat.basis()) {
+        whole &= last != null && beat.sequence() <= last.sequence();
+      } else if (last.steadyIn == version && !last.silent(now)) {
+        last.renew(beat, now);
+      } else {
+        hear(beat.completing(last.outline()), beat.process(), beat.basis(), now);
       }
     }
+    return whole;
+  }
+
+  private void hear(Report report, long process, long basis, long now) {
+    Node node = report.node();
+    Sighting last = byProcess.get(process);
+    boolean newest = last == null || report.sequence() >= last.sequence();
+    Node listed = enrolled.get().get(node.name());
+    long version = rolling.getAsLong();
+    Sighting shown = null;
+    if (outranks(listed, node)) {
+      passOver(report, now);
+    } else if (node.role() != Role.ORIGIN) {
+      hear(report, now);
+      shown = sightings.get(node.name());
+    }
+    if (newest && (last != null || byProcess.size() < PROCESSES_A_NAME * capacity)) {
+      // Twins' reports are altered as they are kept, and a heartbeat needs the one that was sent.
+      Sighting kept = shown;
+      if (kept == null || !node.equals(listed) || !isSteady(report, kept)) {
+        kept = new Sighting(report, now);
+      } else {
+        kept.steadyIn = version;
+        notable.remove(node.name());
+      }
+      kept.basis = basis;
+      byProcess.put(process, kept);
+    }
+  }
+
+  private boolean isSteady(Report report, Sighting shown) {
+    return report.node().role() == Role.SUBSCRIBER
+        && !report.leaving()
+        && report.health().loadingAt() == Health.NONE
+        && report.health().drainRequest() == 0
+        && !unsettled.contains(report.node().name())
+        && shown.report().equals(report);
+  }
+
+  /** Has the name's next heartbeat heard as a report, and the name looked at until then. */
+  private void unsteady(String name) {
+    Sighting shown = sightings.get(name);
+    if (shown != null) {
+      shown.steadyIn = Sighting.NEVER;
+    }
+    notable.add(name);
+  }
+
+  private Set<String> notable() {
+    if (enrolled.get() != reviewed) {
+      review();
+    }
+    return Collections.unmodifiableSet(notable);
+  }
+
+  private synchronized void review() {
+    Map<String, Node> roster = enrolled.get();
+    sightings.forEach((name, last) -> {
+      if (last.steadyIn != Sighting.NEVER && !last.outline().node().equals(roster.get(name))) {
+        unsteady(name);
+      }
+    });
+    notable.removeIf(name -> !sightings.containsKey(name) && !roster.containsKey(name));
+    roster.keySet().stream().filter(name -> !sightings.containsKey(name)).forEach(notable::add);
+    reviewed = roster;
   }
 
   private void hear(Report report, long now) {
@@ -78,6 +175,7 @@ public final class FleetWatch {
     if (known == null && sightings.size() >= capacity) {
       return;
     }
+    unsteady(node.name());
     if (known != null && known.node().role() != node.role()) {
       if (outranks(known.node(), node) && !known.allSilent(now)) {
         passOver(report, now);
@@ -88,7 +186,7 @@ public final class FleetWatch {
     }
     Namesakes processes = byName.computeIfAbsent(node.name(), Namesakes::new);
     processes.hear(report, now);
-    processes.show(sightings, now);
+    show(processes, now);
     if (processes.isUnsettled()) {
       unsettled.add(node.name());
     }
@@ -104,11 +202,16 @@ public final class FleetWatch {
     if (processes != null) {
       long now = clock.nanos();
       processes.settle(now);
-      processes.show(sightings, now);
+      show(processes, now);
     }
     if (processes == null || !processes.isUnsettled()) {
       unsettled.remove(name);
     }
+  }
+
+  private void show(Namesakes processes, long now) {
+    processes.show(sightings, now);
+    notable.addAll(processes.shownNames());
   }
 
   private void passOver(Report report, long now) {
@@ -166,7 +269,32 @@ public final class FleetWatch {
         now,
         listened,
         Collections.unmodifiableMap(sightings),
-        Collections.unmodifiableMap(answeredIn));
+        Collections.unmodifiableMap(answeredIn),
+        this::notable);
+  }
+
+  /**
+   * Gives the consumer the staleness that each steady host has reported, if it is live and {@link
+   * #logStalenessMillis} is within the limit, which must not be over {@link Sighting#SILENCE}.
+   * Returns the names of all other nodes, heard or enrolled.
+   */
+  public Set<String> tallyLive(UUID logId, Duration limit, LongConsumer reportedMillis) {
+    long now = clock.nanos();
+    long leastPosition = headTimes.firstReachedSince(now - limit.toNanos());
+    var others = new HashSet<>(notable());
+    sightings.forEach((name, last) -> {
+      long leftMillis = limit.toMillis() - Math.ceilDiv(now - last.heardNanos(), 1_000_000);
+      long millis = last.liveStalenessMillis(logId, leastPosition);
+      if (last.steadyIn != Sighting.NEVER
+          && millis >= 0
+          && millis <= leftMillis
+          && !others.contains(name)) {
+        reportedMillis.accept(millis);
+      } else {
+        others.add(name);
+      }
+    });
+    return others;
   }
 
   /**
@@ -175,6 +303,8 @@ public final class FleetWatch {
    * enough.
    */
   public long logStalenessMillis(Sighting sighting, UUID logId) {
+    // In this order, a heartbeat in between can only raise the bound.
+    long heardNanos = sighting.heardNanos();
     Health health = sighting.report().health();
     Optional<HeadTimes.Moment> notPassed = headTimes.notPassed(health.position());
     if (health.logStalenessMillis() == Health.NONE
@@ -183,7 +313,7 @@ public final class FleetWatch {
       return Health.NONE;
     }
     long now = clock.nanos();
-    long aged = health.logStalenessMillis() + Math.ceilDiv(now - sighting.heardNanos(), 1_000_000);
+    long aged = health.logStalenessMillis() + Math.ceilDiv(now - heardNanos, 1_000_000);
     return Math.max(aged, Math.ceilDiv(now - notPassed.get().atNanos(), 1_000_000));
   }
 
@@ -205,5 +335,7 @@ public final class FleetWatch {
     byName.values().removeIf(processes -> processes.prune(sightings, counted, old));
     answeredIn.keySet().retainAll(byName.keySet());
     outranked.values().removeIf(this::isForgotten);
+    byProcess.values().removeIf(last -> last.silent(clock.nanos() - BASIS_LIFETIME.toNanos()));
+    review();
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.core.codec.Decoder;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.digest.StateDigest;
+import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,12 @@ record Gossip(String from, Body body) {
   sealed interface Body {}
 
   record Reports(List<Report> reports) implements Body {}
+
+  /** Sent once {@code release-5-1} is enabled. */
+  record Heartbeats(List<Heartbeat> beats) implements Body {}
+
+  /** The sender has had a heartbeat without its basis. */
+  record LacksBases() implements Body {}
 
   /** What a third origin said, which the receiver does not hear. It goes no further. */
   record PassedOn(Gossip said) implements Body {}
@@ -47,6 +54,8 @@ record Gossip(String from, Body body) {
       case PassedOn m -> out.message(5, m.said(), Gossip::write);
       case Vouches m -> out.message(7, m.continuity(), Continuity::write);
       case Hears m -> out.message(6, to -> to.strings(1, m.origins()));
+      case Heartbeats m -> out.message(8, to -> to.value(1, m.beats(), Heartbeat::encode));
+      case LacksBases _ -> out.message(9, _ -> {});
     }
   }
 
@@ -73,6 +82,8 @@ record Gossip(String from, Body body) {
       }
       case 6 -> new Hears(in.strings(1));
       case 7 -> new Vouches(Continuity.read(in));
+      case 8 -> new Heartbeats(in.value(1, Heartbeat::decode));
+      case 9 -> new LacksBases();
       default -> null;
     };
   }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -266,6 +267,11 @@ public final class Namesakes {
       sightings.remove(key(shown));
     }
     return counted.isEmpty();
+  }
+
+  /** The names under which they are in the map. */
+  List<String> shownNames() {
+    return IntStream.range(0, shown).mapToObj(this::key).toList();
   }
 
   /** Takes every one of them out of the map. */

@@ -2,10 +2,14 @@ package io.tidemark.origin.fleet;
 
 import io.tidemark.consensus.raft.Members;
 import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.digest.StateDigest;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.version.ChunkId;
+import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
+import io.tidemark.stream.ReportListener;
+import io.tidemark.stream.Shortener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -24,13 +29,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This origin's talk with the others. Safe on any thread, unless a method says otherwise. */
-public final class Peers {
+public final class Peers implements ReportListener {
   private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
   private static final Duration PULSE = Duration.ofMillis(100);
   private static final long REPEAT_NANOS = Duration.ofMillis(500).toNanos();
   private static final long SILENCE_NANOS = Sighting.SILENCE.toNanos();
   private static final int REPORTS_PER_FRAME = 500;
   private static final Duration SHARE_EVERY = Duration.ofMillis(50);
+
+  /** Time for the last request to have reached every relay. */
+  private static final long ASK_AGAIN_NANOS = Duration.ofMillis(500).toNanos();
 
   /** What the other origins may ask of this one. Called on the loop. */
   public interface Local {
@@ -40,6 +48,11 @@ public final class Peers {
     OriginHealth standing();
 
     List<StateDigest> digestsAt(long position);
+
+    /** Whether every origin can read them. */
+    default boolean takesHeartbeats() {
+      return false;
+    }
 
     /** Takes the least {@link OriginHealth#askedMillis} of all origins; 0 if none has any. */
     default void onAsked(int millis) {}
@@ -86,6 +99,10 @@ public final class Peers {
 
   private final List<Question> questions = new ArrayList<>();
   private final List<Report> unshared = new ArrayList<>();
+  private final List<Heartbeat> unsharedBeats = new ArrayList<>();
+  private final Shortener shortener;
+  private final AtomicLong basesMissed = new AtomicLong();
+  private long askedNanos = Long.MIN_VALUE / 2;
   private boolean sharing;
   private @Nullable Heard told;
   private Map<String, String> addresses = Map.of();
@@ -96,6 +113,7 @@ public final class Peers {
     this.members = members;
     this.watch = watch;
     this.local = local;
+    this.shortener = new Shortener(env.clock());
     this.links = new ControlLinks(env, self, local::origins, this::receive);
   }
 
@@ -113,26 +131,75 @@ public final class Peers {
   }
 
   /** Takes reports that came up the tree to this origin, and passes them on. */
-  public void share(List<Report> reports) {
+  @Override
+  public void onReports(List<Report> reports) {
     List<Report> copy = List.copyOf(reports);
-    env.loop()
-        .execute(() -> {
-          watch.hear(copy);
-          unshared.addAll(copy);
-          if (!sharing) {
-            shareWaiting();
-          }
-        });
+    env.loop().execute(() -> shortenAndShare(copy));
+  }
+
+  @Override
+  public void onHeartbeats(List<Heartbeat> beats) {
+    env.loop().execute(() -> share(List.of(), beats));
+  }
+
+  @Override
+  public long basesMissed() {
+    return basesMissed.get();
+  }
+
+  /** Does for its own subscribers what a relay does for the others. */
+  private void shortenAndShare(List<Report> reports) {
+    var whole = new ArrayList<Report>();
+    var beats = new ArrayList<Heartbeat>();
+    boolean shortens = local.takesHeartbeats();
+    for (Report report : reports) {
+      boolean own = report.node().role() == Role.SUBSCRIBER && report.upstream().equals(self);
+      Heartbeat beat = shortens && own ? shortener.shorten(report) : null;
+      if (beat == null) {
+        whole.add(report);
+      } else {
+        beats.add(beat);
+      }
+    }
+    share(whole, beats);
+  }
+
+  private void share(List<Report> reports, List<Heartbeat> beats) {
+    watch.hear(reports);
+    hear(beats);
+    unshared.addAll(reports);
+    unsharedBeats.addAll(beats);
+    if (!sharing) {
+      shareWaiting();
+    }
+  }
+
+  private void hear(List<Heartbeat> beats) {
+    long now = env.clock().nanos();
+    if (!watch.hearHeartbeats(beats) && now - askedNanos >= ASK_AGAIN_NANOS) {
+      askedNanos = now;
+      links.broadcast(new Gossip.LacksBases());
+      startAfresh();
+    }
+  }
+
+  private void startAfresh() {
+    shortener.startAfresh();
+    basesMissed.incrementAndGet();
   }
 
   /** Without relays each report comes by itself, and would cost a frame to every other origin. */
   private void shareWaiting() {
-    sharing = !unshared.isEmpty();
+    sharing = !unshared.isEmpty() || !unsharedBeats.isEmpty();
     if (sharing) {
       unshared.stream()
           .gather(Gatherers.windowFixed(REPORTS_PER_FRAME))
           .forEach(some -> links.broadcast(new Gossip.Reports(some)));
+      unsharedBeats.stream()
+          .gather(Gatherers.windowFixed(REPORTS_PER_FRAME))
+          .forEach(some -> links.broadcast(new Gossip.Heartbeats(some)));
       unshared.clear();
+      unsharedBeats.clear();
       env.loop().schedule(SHARE_EVERY, this::shareWaiting);
     }
   }
@@ -321,6 +388,8 @@ public final class Peers {
     String from = gossip.from();
     switch (gossip.body()) {
       case Gossip.Reports m -> watch.hear(m.reports());
+      case Gossip.Heartbeats m -> hear(m.beats());
+      case Gossip.LacksBases _ -> startAfresh();
       case Gossip.Stands m -> hear(from, new Heard(m.standing(), env.clock().nanos()), direct);
       case Gossip.Vouches m -> vouched.put(from, m.continuity());
       case Gossip.AskDigest m ->

@@ -8,6 +8,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +20,25 @@ import org.jspecify.annotations.Nullable;
  * @param listened how long this origin has been running and in touch with a majority, without a
  *     break; silence from before then says nothing about a node
  * @param answeredIn by name, the version that was going out when the node last answered reads
+ * @param notable gives the names of all nodes, heard or enrolled, but for the <i>steady</i> ones:
+ *     subscribers that are enrolled as they report, and that neither leave, load nor ask to drain.
+ *     Those may be silent. Work that is done at rest looks at these names alone
  */
 public record Survey(
     long nowNanos,
     Duration listened,
     Map<String, Sighting> sightings,
-    Map<String, Long> answeredIn) {
+    Map<String, Long> answeredIn,
+    Supplier<Set<String>> notable) {
+  /** One that takes no node for steady. */
+  public Survey(
+      long nowNanos,
+      Duration listened,
+      Map<String, Sighting> sightings,
+      Map<String, Long> answeredIn) {
+    this(nowNanos, listened, sightings, answeredIn, sightings::keySet);
+  }
+
   /** Whether the node answers reads from any table. */
   public static boolean answers(Report report) {
     Health.State state = report.health().state();
@@ -60,8 +77,17 @@ public record Survey(
 
   /** The reports of all nodes in this role that are neither silent nor gone. */
   public List<Report> heard(Role role) {
-    return sightings.values().stream()
-        .filter(sighting -> present(sighting) && sighting.report().node().role() == role)
+    return role == Role.SUBSCRIBER ? heard(role, sightings.values().stream()) : heardNotable(role);
+  }
+
+  /** The same without the steady ones. */
+  public List<Report> heardNotable(Role role) {
+    return heard(role, notable.get().stream().map(sightings::get).filter(Objects::nonNull));
+  }
+
+  private List<Report> heard(Role role, Stream<Sighting> among) {
+    return among
+        .filter(sighting -> present(sighting) && sighting.outline().node().role() == role)
         .map(Sighting::report)
         .toList();
   }
@@ -69,12 +95,12 @@ public record Survey(
   /** Whether its last word was that it is stopping. It may still be listed. */
   public boolean hasLeft(String name) {
     Sighting sighting = sightings.get(name);
-    return sighting != null && sighting.report().leaving();
+    return sighting != null && sighting.outline().leaving();
   }
 
   /** Whether the node is neither silent nor gone. */
   public boolean present(Sighting sighting) {
-    return !sighting.silent(nowNanos) && !sighting.report().leaving();
+    return !sighting.silent(nowNanos) && !sighting.outline().leaving();
   }
 
   /** For how long the node has said nothing while this origin was listening. */

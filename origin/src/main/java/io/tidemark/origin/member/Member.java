@@ -3,6 +3,7 @@ package io.tidemark.origin.member;
 import io.tidemark.bulk.Bulk;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.Epoch;
+import io.tidemark.core.Features;
 import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.digest.StateDigest;
@@ -229,6 +230,11 @@ public final class Member implements Peers.Local {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse("");
+  }
+
+  @Override
+  public boolean takesHeartbeats() {
+    return state.features().contains(Features.RELEASE_5_1);
   }
 
   @Override

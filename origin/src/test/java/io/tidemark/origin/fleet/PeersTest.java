@@ -17,6 +17,7 @@ import io.tidemark.core.version.ChunkId;
 import io.tidemark.simkit.SimHost;
 import io.tidemark.simkit.Simulation;
 import io.tidemark.stream.Report;
+import io.tidemark.stream.Shortener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,6 +61,11 @@ class PeersTest {
           new Peers(
               env, name, () -> Members.founders(Map.of("a", "", "b", "", "c", "")), watch, this);
       peers.start();
+    }
+
+    @Override
+    public boolean takesHeartbeats() {
+      return true;
     }
 
     @Override
@@ -108,12 +114,46 @@ class PeersTest {
   @Test
   void aReportToOneOriginReachesAllAndAFloodOfNamesIsBounded() {
     sim.runFor(Duration.ofSeconds(2));
-    a.peers.share(IntStream.range(0, 1_200).mapToObj(i -> report("sub-" + i)).toList());
+    a.peers.onReports(IntStream.range(0, 1_200).mapToObj(i -> report("sub-" + i)).toList());
     sim.runFor(Duration.ofSeconds(1));
     for (Origin origin : List.of(a, b, c)) {
       assertThat(origin.watch.survey().heard("sub-0")).isEqualTo(report("sub-0"));
       assertThat(origin.watch.survey().sightings()).hasSize(10);
     }
+  }
+
+  @Test
+  void originsThatLackTheBasisOfAHeartbeatAskForWholeReports() {
+    sim.runFor(Duration.ofSeconds(2));
+    var relay = new Shortener(a.host.env().clock());
+    assertThat(relay.shorten(reportTo("relay", 1))).isNull();
+    a.watch.hear(List.of(reportTo("relay", 1)));
+    a.peers.onHeartbeats(List.of(relay.shorten(reportTo("relay", 2))));
+    sim.runFor(Duration.ofMillis(200));
+    assertThat(a.watch.survey().heard("sub")).isEqualTo(reportTo("relay", 2));
+    assertThat(b.watch.survey().heard("sub")).isNull();
+    assertThat(a.peers.basesMissed()).isPositive();
+  }
+
+  @Test
+  void anOriginShortensTheReportsOfItsOwnHostsAndMakesUpForOneThatWasLost() {
+    a.peers.onReports(List.of(reportTo("a", 1)));
+    b.host.env().loop().execute(() -> b.watch.hear(List.of(reportTo("other", 2))));
+    for (int sequence = 3; sequence < 8; sequence++) {
+      sim.runFor(Duration.ofSeconds(1));
+      a.peers.onReports(List.of(reportTo("a", sequence)));
+    }
+    sim.runFor(Duration.ofSeconds(1));
+    for (Origin origin : List.of(a, b, c)) {
+      assertThat(origin.watch.survey().heard("sub")).isEqualTo(reportTo("a", 7));
+    }
+    assertThat(a.peers.basesMissed()).isEqualTo(1);
+  }
+
+  private static Report reportTo(String upstream, long sequence) {
+    Report any = report("sub");
+    Health health = any.health().aged(sequence);
+    return new Report(any.node(), 0, 1, sequence, NODE_INFO, health, upstream, 0, false);
   }
 
   @Test

@@ -27,8 +27,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,16 +69,45 @@ record Census(
 
   /** The nodes in this role, the worst first, with those that the leader is about to enrol. */
   List<Member> members(Role role) {
-    return inAnyOrder(role).sorted(WORST_FIRST).toList();
+    return members(roster.nodes(role).stream(), survey.heard(role).stream().map(Report::node))
+        .sorted(WORST_FIRST)
+        .toList();
   }
 
-  Stream<Member> inAnyOrder(Role role) {
+  private Stream<Member> members(Stream<Node> enrolled, Stream<Node> heard) {
     var nodes = new HashMap<String, Node>();
-    roster.nodes(role).stream()
-        .filter(node -> !isBeingRestarted(node))
+    Stream.concat(enrolled.filter(node -> !isBeingRestarted(node)), heard)
         .forEach(node -> nodes.put(node.name(), node));
-    survey.heard(role).forEach(report -> nodes.put(report.node().name(), report.node()));
     return nodes.values().stream().map(this::member);
+  }
+
+  /** Part of the subscribers' {@link #totals}. */
+  record Tally(int subscribers, int live, @Nullable Spread reportedMs) {}
+
+  /** Makes no line for a host that is steady and live. */
+  Tally tally() {
+    var reported = new ArrayList<@Nullable Long>();
+    Set<String> others = watch.tallyLive(logId, LIMIT, reported::add);
+    int plain = reported.size();
+    List<Member> rest =
+        members(
+                subscribers(others, roster.nodes()::get),
+                subscribers(others, this::heardNode).filter(node -> others.contains(node.name())))
+            .toList();
+    reported.addAll(charted(rest));
+    return new Tally(plain + rest.size(), plain + totals(rest).live(), spread(reported));
+  }
+
+  private @Nullable Node heardNode(String name) {
+    Report report = survey.heard(name);
+    return report == null ? null : report.node();
+  }
+
+  private static Stream<Node> subscribers(
+      Set<String> names, Function<String, @Nullable Node> nodes) {
+    return names.stream()
+        .flatMap(name -> Stream.ofNullable(nodes.apply(name)))
+        .filter(node -> node.role() == Role.SUBSCRIBER);
   }
 
   private boolean isBeingRestarted(Node node) {
@@ -225,6 +256,26 @@ record Census(
     return member.state().equals("behind") ? member.logStalenessMs() : member.reportedStalenessMs();
   }
 
+  /** One that is loading serves nothing, so an unknown staleness of its own harms no read. */
+  private static List<@Nullable Long> charted(List<Member> members) {
+    return members.stream()
+        .filter(member -> !member.state().equals("loading") || member.reportedStalenessMs() != null)
+        .map(Census::charted)
+        .toList();
+  }
+
+  private static @Nullable Spread spread(List<@Nullable Long> figures) {
+    List<@Nullable Long> sorted =
+        figures.stream().sorted(Comparator.nullsLast(Comparator.naturalOrder())).toList();
+    int count = sorted.size();
+    return count == 0
+        ? null
+        : new Spread(
+            sorted.get((count - 1) / 2),
+            sorted.get(Math.ceilDiv(count * 99, 100) - 1),
+            sorted.getLast());
+  }
+
   static List<FleetStatus.Group> zones(List<Member> members) {
     return members.stream()
         .collect(Collectors.groupingBy(Member::place, TreeMap::new, Collectors.toList()))
@@ -256,25 +307,11 @@ record Census(
     var states = new LinkedHashMap<String, Integer>();
     STATES.reversed().forEach(state -> states.put(state, 0));
     members.forEach(member -> states.merge(member.state(), 1, Integer::sum));
-    // One that is loading serves nothing, so an unknown staleness of its own harms no read.
-    List<@Nullable Long> reported =
-        members.stream()
-            .filter(
-                member -> !member.state().equals("loading") || member.reportedStalenessMs() != null)
-            .map(Census::charted)
-            .sorted(Comparator.nullsLast(Comparator.naturalOrder()))
-            .toList();
-    int count = reported.size();
     return new Totals(
         members.size(),
         states,
         (int) members.stream().filter(Member::outdated).count(),
-        count == 0
-            ? null
-            : new Spread(
-                reported.get((count - 1) / 2),
-                reported.get(Math.ceilDiv(count * 99, 100) - 1),
-                reported.getLast()),
+        spread(charted(members)),
         members.stream()
             .map(Member::memoryLeftBytes)
             .filter(Objects::nonNull)

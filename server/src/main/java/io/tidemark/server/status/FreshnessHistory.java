@@ -2,7 +2,6 @@ package io.tidemark.server.status;
 
 import io.tidemark.api.status.FleetStatus;
 import io.tidemark.core.Catalog;
-import io.tidemark.core.Role;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.fleet.FleetWatch;
 import java.time.Duration;
@@ -44,11 +43,11 @@ public final class FreshnessHistory {
       var census =
           new Census(
               applied.control().roster(), watch, watch.survey(), catalog.logId(), head, feedLag);
-      add(head, Census.totals(census.inAnyOrder(Role.SUBSCRIBER).toList()));
+      add(head, census.tally());
     }
   }
 
-  private synchronized void add(long head, FleetStatus.Totals totals) {
+  private synchronized void add(long head, Census.Tally totals) {
     long now = observer.wallMillis().getAsLong();
     samples.add(new Sample(now, head, totals.subscribers(), totals.live(), totals.reportedMs()));
     if (samples.size() > CAPACITY) {

@@ -23,7 +23,9 @@ import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.ledger.Gate;
 import io.tidemark.origin.ledger.ReplicatedState.Context;
 import io.tidemark.server.status.StatusAssembler;
+import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
+import io.tidemark.stream.Shortener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +110,7 @@ public final class Story implements Clock {
   private long millis = 1_000_000;
   private long manifests;
   private long drainRequests;
+  private final Shortener shortener = new Shortener(this);
 
   public Story(int subscribers) {
     this(subscribers, SETTINGS);
@@ -287,12 +290,23 @@ public final class Story implements Clock {
     head += changesPerStep;
     headByMillis.put(millis, head);
     watch.tick(new Tick(head, 0, nanos()));
-    watch.hear(actors.values().stream().filter(actor -> !actor.silent).map(this::act).toList());
+    actors.values().stream().filter(actor -> !actor.silent).map(this::act).forEach(this::pass);
     for (Decider decider : deciders) {
       decider
           .decide(control(), LOG, watch.survey())
           .filter(command -> stagesEarly || !(command instanceof Command.Stage))
           .ifPresent(this::apply);
+    }
+  }
+
+  /** As a relay does, but with no wait for a report that is wanted whole. */
+  private void pass(Report report) {
+    Heartbeat beat = shortener.shorten(report);
+    if (beat == null) {
+      watch.hear(List.of(report));
+    } else if (!watch.hearHeartbeats(List.of(beat))) {
+      shortener.startAfresh();
+      pass(report);
     }
   }
 

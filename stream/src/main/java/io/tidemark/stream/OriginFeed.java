@@ -26,7 +26,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ public final class OriginFeed extends LocalFeed {
   private final Children children;
   private final HistoryServer historyServer;
 
-  private volatile Consumer<List<Report>> reports = _ -> {};
+  private volatile ReportListener reports = _ -> {};
   private volatile LongFunction<CompletableFuture<Optional<ShardDigests>>> shardDigests =
       _ -> CompletableFuture.completedFuture(Optional.empty());
   private volatile boolean serving;
@@ -77,7 +76,7 @@ public final class OriginFeed extends LocalFeed {
     oldLog = new OldLogCopy(log, history, refill, settings);
     children =
         new Children(
-            env, self, live, () -> serving, fromBelow -> reports.accept(fromBelow), settings);
+            env, self, live, () -> serving, new Forwarder(), settings);
     historyServer = new HistoryServer(env, live, history, null, this::ownShardDigests, settings);
     historyServer.keepWithin(children.spareLink());
     env.loop().execute(this::start);
@@ -265,8 +264,25 @@ public final class OriginFeed extends LocalFeed {
   }
 
   /** Sets who gets the reports that reach this origin. It is called on the loop. */
-  public void onReports(Consumer<List<Report>> consumer) {
-    reports = consumer;
+  public void onReports(ReportListener listener) {
+    reports = listener;
+  }
+
+  private final class Forwarder implements ReportListener {
+    @Override
+    public void onReports(List<Report> fromBelow) {
+      reports.onReports(fromBelow);
+    }
+
+    @Override
+    public void onHeartbeats(List<Heartbeat> beats) {
+      reports.onHeartbeats(beats);
+    }
+
+    @Override
+    public long basesMissed() {
+      return reports.basesMissed();
+    }
   }
 
   /** Sets who gives a version's shard digests, if it can. It is called on the loop. */

@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +38,14 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /** Stands in for Raft and the control state: saves batches, ticks, and keeps the catalog. */
-final class FakeOrigins implements Directory {
+final class FakeOrigins implements Directory, ReportListener {
   private static final Duration COMMIT = Duration.ofMillis(5);
 
   final Map<String, OriginFeed> feeds = new LinkedHashMap<>();
   final Map<String, Report> reports = new TreeMap<>();
+  final Map<Long, Report> bases = new HashMap<>();
+  int heartbeats;
+  long basesMissed;
   List<String> features = List.of();
 
   /** The log, and the true time at which each batch was saved. */
@@ -102,7 +106,7 @@ final class FakeOrigins implements Directory {
                 link.send(message);
               });
       var feed = new OriginFeed(env, host.disk().folder(folder), node, Tree.bulk(host, node), own);
-      feed.onReports(this::onReports);
+      feed.onReports(this);
       feed.onShardDigests(version -> {
         shardDigestCalls++;
         var digests = new ShardDigests(1, head(), Collections.nCopies(Shards.COUNT, Digest.ZERO));
@@ -220,7 +224,31 @@ final class FakeOrigins implements Directory {
     return up;
   }
 
-  private void onReports(List<Report> arrived) {
+  @Override
+  public void onReports(List<Report> arrived) {
+    arrived.forEach(report -> bases.put(Heartbeat.processOf(report), report));
+    keep(arrived);
+  }
+
+  @Override
+  public void onHeartbeats(List<Heartbeat> beats) {
+    for (Heartbeat beat : beats) {
+      heartbeats++;
+      Report basis = bases.get(beat.process());
+      if (basis != null && basis.sequence() == beat.basis()) {
+        keep(List.of(beat.completing(basis)));
+      } else {
+        basesMissed++;
+      }
+    }
+  }
+
+  @Override
+  public long basesMissed() {
+    return basesMissed;
+  }
+
+  private void keep(List<Report> arrived) {
     for (Report report : arrived) {
       Node node = report.node();
       reports.merge(node.name(), report, (old, next) -> next.supersedes(old) ? next : old);

@@ -434,7 +434,7 @@ public final class Origin {
   }
 
   private void listenToFeed() {
-    feed.onReports(peers::onReports);
+    feed.onReports(peers);
     feed.onShardDigests(tables::shardDigests);
     feed.listen(() -> Optional.ofNullable(feed.tickAt(feed.head())).ifPresent(watch::tick));
   }

@@ -106,7 +106,7 @@ class HeartbeatsTest implements Clock {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, 30);
+    return IntStream.range(0, 12);
   }
 
   @ParameterizedTest

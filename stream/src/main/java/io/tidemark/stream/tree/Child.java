@@ -83,6 +83,9 @@ final class Child implements Link.Receiver {
   /** Whether it was taken from the line because no stand-in kept it current. */
   boolean lacksStandIn;
 
+  /** {@link io.tidemark.stream.ReportListener#basesMissed}, when it last began afresh. */
+  private long basesMissed;
+
   private boolean skipped;
   private boolean closed;
 
@@ -91,6 +94,7 @@ final class Child implements Link.Receiver {
     this.link = link;
     this.owner = owner;
     this.heardNanos = clock.nanos();
+    this.basesMissed = owner.reports().basesMissed();
   }
 
   /** Whether it can take more now. If not, it is served again when it has caught up on reading. */
@@ -209,7 +213,16 @@ final class Child implements Link.Receiver {
               isRelay() ? report.node().role() != Role.ORIGIN : report.node().equals(node),
               "a report for another node");
         }
-        owner.pass(up.reports());
+        owner.reports().onReports(up.reports());
+      }
+      case Up.Heartbeats up -> {
+        Decoder.require(isRelay(), "heartbeats from a node that is no relay");
+        owner.reports().onHeartbeats(up.beats());
+        long missed = owner.reports().basesMissed();
+        if (missed != basesMissed) {
+          basesMissed = missed;
+          link.send(new Down.ReportWhole().toBytes());
+        }
       }
     }
   }

@@ -7,7 +7,7 @@ import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
 import io.tidemark.core.io.Plane;
 import io.tidemark.stream.OriginLoad;
-import io.tidemark.stream.Report;
+import io.tidemark.stream.ReportListener;
 import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.history.SpareLink;
 import io.tidemark.stream.log.Excerpts;
@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +54,7 @@ public final class Children {
   private final Node self;
   private final Live live;
   private final BooleanSupplier rooted;
-  private final Consumer<List<Report>> reports;
+  private final ReportListener reports;
   private final Set<Child> all = new LinkedHashSet<>();
   private final ParentLanes lanes;
   private final Frames frames;
@@ -80,7 +79,7 @@ public final class Children {
       Node self,
       Live live,
       BooleanSupplier rooted,
-      Consumer<List<Report>> reports,
+      ReportListener reports,
       StreamSettings settings) {
     this.env = env;
     this.self = self;
@@ -276,8 +275,8 @@ public final class Children {
     sentBytes += bytes;
   }
 
-  void pass(List<Report> fromBelow) {
-    reports.accept(fromBelow);
+  ReportListener reports() {
+    return reports;
   }
 
   void remove(Child child) {

@@ -42,6 +42,9 @@ sealed interface Down {
   /** Comes instead of the first {@link NewCatalog}, if the {@link Up.Hello} named that one. */
   record SameCatalog() implements Down {}
 
+  /** An origin lacks the basis of some heartbeat, so the next reports are to come whole. */
+  record ReportWhole() implements Down {}
+
   /** Later frames on this link may be coded with it. */
   record NewCodebook(Codebook book) implements Down {}
 
@@ -153,6 +156,7 @@ sealed interface Down {
       case Fragmented m -> out.message(8, m.fragment, Fragment::write);
       case Voucher m -> out.message(9, m::write);
       case SameCatalog _ -> out.message(10, _ -> {});
+      case ReportWhole _ -> out.message(11, _ -> {});
     }
     return bytes.toBytes();
   }
@@ -193,6 +197,7 @@ sealed interface Down {
       case 8 -> new Fragmented(Fragment.read(in));
       case 9 -> Voucher.read(in);
       case 10 -> new SameCatalog();
+      case 11 -> new ReportWhole();
       default -> null;
     };
   }

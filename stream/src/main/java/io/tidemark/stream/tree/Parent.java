@@ -6,6 +6,7 @@ import io.tidemark.core.Features;
 import io.tidemark.core.Limits;
 import io.tidemark.core.Node;
 import io.tidemark.core.PeerClock;
+import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Tick;
 import io.tidemark.core.codec.Decoder;
@@ -65,6 +66,9 @@ final class Parent implements Link.Receiver {
 
   /** From 0.5 to 1.5, so that children that came together do not keep acting together. */
   final double luck;
+
+  /** Whether it has asked for whole reports, since they were last begun afresh. */
+  boolean lacksBases;
 
   private final Env env;
   private final Selection selection;
@@ -139,6 +143,12 @@ final class Parent implements Link.Receiver {
    */
   List<String> missingFeatures() {
     return missingFeatures;
+  }
+
+  boolean takesHeartbeats() {
+    return node.role() == Role.ORIGIN
+        && catalog != null
+        && catalog.features().contains(Features.RELEASE_5_1);
   }
 
   /** Its newest tick, on this node's clock. */
@@ -391,6 +401,7 @@ final class Parent implements Link.Receiver {
       }
       case Down.NewCatalog news -> take(news.catalog());
       case Down.SameCatalog _ -> take(held);
+      case Down.ReportWhole _ -> lacksBases = true;
       case Down.NewCodebook news -> book = news.book();
       case Down.Jump jump -> {
         Decoder.require(hasAnswered(), "a jump before any frame");

@@ -5,7 +5,9 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.io.Clock;
+import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
+import io.tidemark.stream.Shortener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -30,6 +32,8 @@ final class Reporter {
   private final long place;
   private final long incarnation;
   private final Map<Key, Waiting> waiting = new LinkedHashMap<>();
+  private final Shortener shortener;
+  private @Nullable Parent sentTo;
   private long sequence;
   private @Nullable Report last;
   private long dueNanos;
@@ -38,6 +42,7 @@ final class Reporter {
     this.place = place;
     this.clock = clock;
     this.self = self;
+    shortener = new Shortener(clock);
     // Copies of one machine may well start in the same millisecond.
     this.incarnation = clock.wallMillis() * 1_000_000 + clock.nanos() % 1_000_000;
   }
@@ -69,16 +74,35 @@ final class Reporter {
   }
 
   void send(Parent primary) {
+    if (primary.lacksBases || !primary.equals(sentTo)) {
+      // What was sent to another may have been lost with it.
+      primary.lacksBases = false;
+      sentTo = primary;
+      shortener.startAfresh();
+    }
+    boolean shortens = self.role() == Role.RELAY && primary.takesHeartbeats();
     long now = clock.nanos();
     Iterator<Waiting> rest = waiting.values().iterator();
     while (rest.hasNext() && primary.queuedBytes() < MAX_QUEUED_BYTES) {
       var reports = new ArrayList<Report>();
-      while (rest.hasNext() && reports.size() < MAX_PER_MESSAGE) {
+      var beats = new ArrayList<Heartbeat>();
+      while (rest.hasNext() && reports.size() + beats.size() < MAX_PER_MESSAGE) {
         Waiting next = rest.next();
         rest.remove();
-        reports.add(next.report().aged((now - next.sinceNanos()) / 1_000_000));
+        Report report = next.report().aged((now - next.sinceNanos()) / 1_000_000);
+        Heartbeat beat = shortens ? shortener.shorten(report) : null;
+        if (beat == null) {
+          reports.add(report);
+        } else {
+          beats.add(beat);
+        }
       }
-      primary.send(new Up.Reports(reports));
+      if (!reports.isEmpty()) {
+        primary.send(new Up.Reports(reports));
+      }
+      if (!beats.isEmpty()) {
+        primary.send(new Up.Heartbeats(beats));
+      }
     }
   }
 

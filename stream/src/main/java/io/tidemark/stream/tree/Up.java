@@ -6,6 +6,7 @@ import io.tidemark.core.Selection;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
 import io.tidemark.core.version.ChunkId;
+import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,9 @@ public sealed interface Up {
 
   record Reports(List<Report> reports) implements Up {}
 
+  /** From a relay to an origin, once {@code release-5-1} is enabled. */
+  record Heartbeats(List<Heartbeat> beats) implements Up {}
+
   default byte[] toBytes() {
     return FieldWriter.toBytes(this::write);
   }
@@ -89,6 +93,7 @@ public sealed interface Up {
       case Vouch m ->
           out.message(7, to -> to.uint(1, m.after).bool(2, m.maySkip).bool(3, m.standInsLack));
       case Pace m -> out.message(8, to -> to.uint(1, m.intervalMillis));
+      case Heartbeats m -> out.message(9, to -> to.value(1, m.beats, Heartbeat::encode));
     }
   }
 
@@ -112,6 +117,7 @@ public sealed interface Up {
       case 6 -> new Ask(in.uint(1));
       case 7 -> new Vouch(in.uint(1), in.bool(2), in.bool(3));
       case 8 -> new Pace(in.upTo(1, LONGEST_INTERVAL_MILLIS));
+      case 9 -> new Heartbeats(in.value(1, Heartbeat::decode));
       default -> null;
     };
   }

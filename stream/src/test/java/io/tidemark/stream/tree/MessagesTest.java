@@ -19,6 +19,7 @@ import io.tidemark.core.fleet.NodeInfo;
 import io.tidemark.core.fleet.Validity;
 import io.tidemark.core.version.ChunkId;
 import io.tidemark.stream.Fuzz;
+import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.log.Codebook;
 import io.tidemark.stream.log.Fragment;
@@ -47,6 +48,12 @@ class MessagesTest {
                 new Up.Ask(3),
                 new Up.Vouch(3, true, true),
                 new Up.Standby(),
+                new Up.Heartbeats(
+                    List.of(
+                        new Heartbeat(
+                            1,
+                            2,
+                            new Report(NODE, 7, 1, 3, NodeInfo.own(null), health, "", 0, false)))),
                 new Up.Reports(
                     List.of(
                         new Report(
@@ -73,6 +80,7 @@ class MessagesTest {
                 new Down.NewCodebook(Codebook.NONE),
                 new Down.Part(true, new byte[9]),
                 new Down.SameCatalog(),
+                new Down.ReportWhole(),
                 new Down.NewCatalog(
                     new Catalog(new UUID(1, 2), 3, List.of(NODE), List.of(), 0, null, 0, 0)),
                 frame(Fuzz.batches(random, 4)))

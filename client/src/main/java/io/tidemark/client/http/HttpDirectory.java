@@ -10,7 +10,6 @@ import io.tidemark.core.Node;
 import io.tidemark.core.Role;
 import io.tidemark.core.TableName;
 import io.tidemark.net.tls.Credentials;
-import io.tidemark.net.tls.Grant;
 import io.tidemark.stream.Directory;
 import java.io.IOException;
 import java.net.URI;
@@ -30,8 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the catalog from an origin, or from a relay if no origin answers. Look-ups are rare, so
- * each has a thread and a connection of its own, and nothing is left behind in thousands of
- * subscribers or at the origins.
+ * each has a thread of its own, and nothing is left behind in thousands of subscribers or at the
+ * origins. Those that a node's tables make together share connections.
  */
 public final class HttpDirectory implements Directory {
   private static final Logger LOG = LoggerFactory.getLogger(HttpDirectory.class);
@@ -312,10 +311,12 @@ public final class HttpDirectory implements Directory {
   }
 
   private byte[] fetch(List<String> order, Call call) {
-    try (var nodes = new Origins(order, credentials, Grant.PARENTS)) {
+    // Without the query and the table's name or log, which come after the second slash.
+    String route = call.target().replaceFirst("^(/[^/]*/[^/?]*).*", "$1");
+    return origins.calls.ask(order, credentials, route, nodes -> {
       byte[] answer = nodes.call(call);
       origins.heardThrough(nodes);
       return answer;
-    }
+    });
   }
 }

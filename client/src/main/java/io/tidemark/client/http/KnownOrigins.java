@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  * Safe on any thread.
  */
 public final class KnownOrigins {
+  final SharedCalls calls = new SharedCalls();
+
   private final List<String> given;
 
   /** From each table's catalog, the last to be heard first. */

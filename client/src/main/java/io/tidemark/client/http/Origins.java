@@ -73,10 +73,15 @@ public final class Origins implements AutoCloseable {
 
   /** Calls nodes that hold one of these roles, which need not be origins. */
   public Origins(List<String> urls, @Nullable Credentials credentials, Set<Grant> roles) {
+    this(credentials, parse(urls, credentials != null), new HttpCaller(credentials, roles));
+  }
+
+  /** Calls on connections that others use too. It is the caller that must be closed. */
+  Origins(@Nullable Credentials credentials, List<URI> urls, HttpCaller caller) {
     this.credentials = credentials;
-    this.urls = parse(urls, credentials != null);
-    this.preferred = this.urls.getFirst();
-    this.caller = new HttpCaller(credentials, roles);
+    this.urls = urls;
+    this.preferred = urls.getFirst();
+    this.caller = caller;
   }
 
   /** Throws {@link IllegalArgumentException} unless there is a URL and all can be called. */

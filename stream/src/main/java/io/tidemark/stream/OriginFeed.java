@@ -74,9 +74,7 @@ public final class OriginFeed extends LocalFeed {
     history = new History(env, Role.ORIGIN, live, log, bulk, this::otherOrigins, settings);
     refill = new Refill(env, live, log, history, settings);
     oldLog = new OldLogCopy(log, history, refill, settings);
-    children =
-        new Children(
-            env, self, live, () -> serving, new Forwarder(), settings);
+    children = new Children(env, self, live, () -> serving, new Forwarder(), settings);
     historyServer = new HistoryServer(env, live, history, null, this::ownShardDigests, settings);
     historyServer.keepWithin(children.spareLink());
     env.loop().execute(this::start);

@@ -313,10 +313,14 @@ public final class HttpDirectory implements Directory {
   private byte[] fetch(List<String> order, Call call) {
     // Without the query and the table's name or log, which come after the second slash.
     String route = call.target().replaceFirst("^(/[^/]*/[^/?]*).*", "$1");
-    return origins.calls.ask(order, credentials, route, nodes -> {
-      byte[] answer = nodes.call(call);
-      origins.heardThrough(nodes);
-      return answer;
-    });
+    return origins.calls.ask(
+        order,
+        credentials,
+        route,
+        nodes -> {
+          byte[] answer = nodes.call(call);
+          origins.heardThrough(nodes);
+          return answer;
+        });
   }
 }

@@ -80,8 +80,9 @@ final class RosterKeeper implements Decider {
   }
 
   /**
-   * The relays' regions from which some node has been heard for the usual time. One that is wholly silent is more
-   * likely cut off, and without its relays each of its nodes would then fetch from afar.
+   * The relays' regions from which some node has been heard for the usual time. One that is wholly
+   * silent is more likely cut off, and without its relays each of its nodes would then fetch from
+   * afar.
    */
   private Set<String> regionsInTouch(List<Node> listed, Survey survey) {
     Set<String> heard =

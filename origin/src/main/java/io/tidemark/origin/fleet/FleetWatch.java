@@ -11,14 +11,12 @@ import io.tidemark.stream.Report;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +148,7 @@ public final class FleetWatch {
     notable.add(name);
   }
 
+  @SuppressWarnings("ReferenceEquality") // A roster never changes, and comparing is the scan.
   private Set<String> notable() {
     if (enrolled.get() != reviewed) {
       review();
@@ -211,7 +210,7 @@ public final class FleetWatch {
 
   private void show(Namesakes processes, long now) {
     processes.show(sightings, now);
-    notable.addAll(processes.shownNames());
+    processes.forEachName(notable::add);
   }
 
   private void passOver(Report report, long now) {
@@ -274,46 +273,19 @@ public final class FleetWatch {
   }
 
   /**
-   * Gives the consumer the staleness that each steady host has reported, if it is live and {@link
-   * #logStalenessMillis} is within the limit, which must not be over {@link Sighting#SILENCE}.
-   * Returns the names of all other nodes, heard or enrolled.
-   */
-  public Set<String> tallyLive(UUID logId, Duration limit, LongConsumer reportedMillis) {
-    long now = clock.nanos();
-    long leastPosition = headTimes.firstReachedSince(now - limit.toNanos());
-    var others = new HashSet<>(notable());
-    sightings.forEach((name, last) -> {
-      long leftMillis = limit.toMillis() - Math.ceilDiv(now - last.heardNanos(), 1_000_000);
-      long millis = last.liveStalenessMillis(logId, leastPosition);
-      if (last.steadyIn != Sighting.NEVER
-          && millis >= 0
-          && millis <= leftMillis
-          && !others.contains(name)) {
-        reportedMillis.accept(millis);
-      } else {
-        others.add(name);
-      }
-    });
-    return others;
-  }
-
-  /**
    * An upper bound on the log's part of a node's staleness now, or {@link Health#NONE}. Its report
    * may have waited for any time in a frozen relay, so adding the time since it arrived is not
    * enough.
    */
-  public long logStalenessMillis(Sighting sighting, UUID logId) {
-    // In this order, a heartbeat in between can only raise the bound.
-    long heardNanos = sighting.heardNanos();
-    Health health = sighting.report().health();
-    Optional<HeadTimes.Moment> notPassed = headTimes.notPassed(health.position());
-    if (health.logStalenessMillis() == Health.NONE
-        || !logId.equals(health.logId())
+  public long logStalenessMillis(Sighting.Glance last, UUID logId) {
+    Optional<HeadTimes.Moment> notPassed = headTimes.notPassed(last.position());
+    if (last.logStalenessMillis() == Health.NONE
+        || !logId.equals(last.logId())
         || notPassed.isEmpty()) {
       return Health.NONE;
     }
     long now = clock.nanos();
-    long aged = health.logStalenessMillis() + Math.ceilDiv(now - heardNanos, 1_000_000);
+    long aged = last.logStalenessMillis() + Math.ceilDiv(now - last.heardNanos(), 1_000_000);
     return Math.max(aged, Math.ceilDiv(now - notPassed.get().atNanos(), 1_000_000));
   }
 

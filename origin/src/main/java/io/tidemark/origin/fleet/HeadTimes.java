@@ -35,18 +35,6 @@ public final class HeadTimes {
     }
   }
 
-  /** The position from which on {@link #notPassed} gives this time or a later one. */
-  synchronized long firstReachedSince(long nanos) {
-    long least = Long.MAX_VALUE;
-    for (Map.Entry<Long, Moment> each : byPosition.descendingMap().entrySet()) {
-      if (each.getValue().atNanos() < nanos) {
-        break;
-      }
-      least = each.getKey();
-    }
-    return least;
-  }
-
   /** The last known time at which the head had not passed the position. */
   synchronized Optional<Moment> notPassed(long position) {
     return Optional.ofNullable(byPosition.floorEntry(position)).map(Map.Entry::getValue);

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -270,8 +270,10 @@ public final class Namesakes {
   }
 
   /** The names under which they are in the map. */
-  List<String> shownNames() {
-    return IntStream.range(0, shown).mapToObj(this::key).toList();
+  void forEachName(Consumer<String> action) {
+    for (int i = 0; i < shown; i++) {
+      action.accept(key(i));
+    }
   }
 
   /** Takes every one of them out of the map. */

@@ -62,16 +62,23 @@ public final class Sighting {
     return readings == null ? report.sequence() : readings.sequence();
   }
 
-  /** Its own figure of the log's staleness, if it is live at this position or after; else none. */
-  synchronized long liveStalenessMillis(UUID logId, long leastPosition) {
+  /** What decides how fresh a node counts, as of one moment. */
+  public record Glance(
+      Health.State state,
+      @Nullable UUID logId,
+      long position,
+      long logStalenessMillis,
+      long heardNanos) {}
+
+  /** Costs far less than the whole report. */
+  public synchronized Glance glance() {
     Health health = report.health();
-    long position = readings == null ? health.position() : readings.position();
-    if (health.state() != Health.State.LIVE
-        || position < leastPosition
-        || !logId.equals(health.logId())) {
-      return Health.NONE;
-    }
-    return readings == null ? health.logStalenessMillis() : readings.logStalenessMillis();
+    return new Glance(
+        health.state(),
+        health.logId(),
+        readings == null ? health.position() : readings.position(),
+        readings == null ? health.logStalenessMillis() : readings.logStalenessMillis(),
+        heardNanos);
   }
 
   /** Takes a heartbeat that has this report's basis, unless it is older. */

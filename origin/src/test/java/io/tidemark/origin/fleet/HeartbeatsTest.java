@@ -17,7 +17,6 @@ import io.tidemark.core.io.Clock;
 import io.tidemark.stream.Heartbeat;
 import io.tidemark.stream.Report;
 import io.tidemark.stream.Shortener;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,7 +34,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** An origin that is sent heartbeats knows just what one does that is sent every report whole. */
 class HeartbeatsTest implements Clock {
   private static final UUID LOG = new UUID(1, 2);
-  private static final Duration LIMIT = Duration.ofSeconds(5);
 
   private final FleetWatch whole = newWatch();
   private final FleetWatch brief = newWatch();
@@ -129,7 +127,6 @@ class HeartbeatsTest implements Clock {
       assertThat(known(brief)).as("step %d", step).isEqualTo(known(whole));
       if (random.nextInt(8) == 0) {
         requireThatNothingNotableIsLeftOut();
-        requireATrueTally();
       }
     }
     assertThat(heartbeats).isGreaterThan(500);
@@ -180,7 +177,7 @@ class HeartbeatsTest implements Clock {
         next.put("unheard", new Host("unheard", Role.SUBSCRIBER).node);
         roster = next;
         // As the sample of freshness does, within two seconds.
-        brief.survey().notable().get();
+        assertThat(brief.survey().notable().get()).contains("unheard");
       }
     }
   }
@@ -209,7 +206,7 @@ class HeartbeatsTest implements Clock {
                 name,
                 List.of(
                         last.report(),
-                        last.heardNanos(),
+                        last.glance(),
                         last.firstHeardNanos(),
                         String.valueOf(last.restarts()),
                         survey.answeredIn().getOrDefault(name, -1L),
@@ -235,20 +232,5 @@ class HeartbeatsTest implements Clock {
       assertThat(report.health().loadingAt()).isEqualTo(Health.NONE);
       assertThat(report.health().drainRequest()).isZero();
     }
-  }
-
-  private void requireATrueTally() {
-    var reported = new ArrayList<Long>();
-    Set<String> live = allNames();
-    live.removeAll(brief.tallyLive(LOG, LIMIT, reported::add));
-    var expected = new ArrayList<Long>();
-    for (String name : live) {
-      Health health = whole.survey().heard(name).health();
-      assertThat(health.state()).isEqualTo(Health.State.LIVE);
-      assertThat(whole.logStalenessMillis(whole.survey().sightings().get(name), LOG))
-          .isBetween(0L, LIMIT.toMillis());
-      expected.add(health.logStalenessMillis());
-    }
-    assertThat(reported).containsExactlyInAnyOrderElementsOf(expected);
   }
 }

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,18 +85,49 @@ record Census(
   /** Part of the subscribers' {@link #totals}. */
   record Tally(int subscribers, int live, @Nullable Spread reportedMs) {}
 
-  /** Makes no line for a host that is steady and live. */
+  /** Makes no line for a steady host. */
   Tally tally() {
-    var reported = new ArrayList<@Nullable Long>();
-    Set<String> others = watch.tallyLive(logId, LIMIT, reported::add);
-    int plain = reported.size();
-    List<Member> rest =
-        members(
-                subscribers(others, roster.nodes()::get),
-                subscribers(others, this::heardNode).filter(node -> others.contains(node.name())))
-            .toList();
-    reported.addAll(charted(rest));
-    return new Tally(plain + rest.size(), plain + totals(rest).live(), spread(reported));
+    Set<String> notable = Set.copyOf(survey.notable().get());
+    var standings = new ArrayList<Standing>();
+    survey
+        .sightings()
+        .forEach((name, last) -> {
+          if (!notable.contains(name)) {
+            standings.add(standing(last));
+          }
+        });
+    members(
+            subscribers(notable, roster.nodes()::get),
+            subscribers(notable, this::heardNode).filter(node -> notable.contains(node.name())))
+        .forEach(member -> standings.add(Standing.of(member)));
+    long live = standings.stream().filter(each -> each.state.equals("live")).count();
+    return new Tally(standings.size(), (int) live, spread(standings.stream()));
+  }
+
+  /** How fresh a node counts, by this origin's bound and by its own figure. */
+  private record Standing(String state, @Nullable Long boundMs, @Nullable Long reportedMs) {
+    static Standing of(Member member) {
+      return new Standing(member.state(), member.logStalenessMs(), member.reportedStalenessMs());
+    }
+
+    /** The node's own figure, unless that may be an old report's. */
+    @Nullable Long charted() {
+      return state.equals("behind") ? boundMs : reportedMs;
+    }
+  }
+
+  private Standing standing(Sighting sighting) {
+    // A silent node may have restarted from an old checkpoint, so its last report bounds nothing.
+    if (!survey.present(sighting)) {
+      return new Standing(FleetStatus.SILENT, null, null);
+    }
+    Sighting.Glance last = sighting.glance();
+    Long bound = known(watch.logStalenessMillis(last, logId));
+    boolean late = last.state() == Health.State.LIVE && (bound == null || bound > LIMIT.toMillis());
+    return new Standing(
+        (late ? Health.State.BEHIND : last.state()).word(),
+        bound,
+        known(last.logStalenessMillis()));
   }
 
   private @Nullable Node heardNode(String name) {
@@ -167,20 +199,18 @@ record Census(
           "not heard from since this origin started",
           texts(clash));
     }
+    // In this order, a heartbeat in between cannot make the bound too low for the position shown.
+    Standing standing = standing(sighting);
     Report report = sighting.report();
     Health health = report.health().with(clash);
-    boolean silent = !survey.present(sighting);
-    // A silent node may have restarted from an old checkpoint, so its last report bounds nothing.
+    String state = standing.state;
+    Long staleness = standing.boundMs;
+    boolean silent = state.equals(FleetStatus.SILENT);
     boolean placed =
         !silent && health.position() != Health.NONE && !Audience.awaitsAdoption(health, logId);
-    Long staleness = silent ? null : known(watch.logStalenessMillis(sighting, logId));
-    String state = silent ? FleetStatus.SILENT : health.state().word();
     String reason = health.reason();
     MemoryUse memory = silent ? null : health.memory();
-    if (!silent
-        && health.state() == Health.State.LIVE
-        && (staleness == null || staleness > LIMIT.toMillis())) {
-      state = Health.State.BEHIND.word();
+    if (health.state() == Health.State.LIVE && state.equals("behind")) {
       reason =
           "its reports are late, or this origin cannot vouch for them"
               + (reason.isEmpty() ? "" : "; " + reason);
@@ -199,7 +229,7 @@ record Census(
         placed ? Math.max(0, head - health.position()) : null,
         whole(health, staleness),
         staleness,
-        silent ? null : known(health.logStalenessMillis()),
+        standing.reportedMs,
         Math.max(0, survey.nowNanos() - sighting.heardNanos()) / 1_000_000,
         report.upstream().isEmpty() ? null : report.upstream(),
         report.children(),
@@ -251,29 +281,22 @@ record Census(
     return Math.max(byPosition, logMillis + Math.max(beforeLog, feedLagMillis));
   }
 
-  /** The node's own figure, unless that may be an old report's. */
-  private static @Nullable Long charted(Member member) {
-    return member.state().equals("behind") ? member.logStalenessMs() : member.reportedStalenessMs();
-  }
-
-  /** One that is loading serves nothing, so an unknown staleness of its own harms no read. */
-  private static List<@Nullable Long> charted(List<Member> members) {
-    return members.stream()
-        .filter(member -> !member.state().equals("loading") || member.reportedStalenessMs() != null)
-        .map(Census::charted)
-        .toList();
-  }
-
-  private static @Nullable Spread spread(List<@Nullable Long> figures) {
-    List<@Nullable Long> sorted =
-        figures.stream().sorted(Comparator.nullsLast(Comparator.naturalOrder())).toList();
-    int count = sorted.size();
+  private static @Nullable Spread spread(Stream<Standing> standings) {
+    // One that is loading serves nothing, so an unknown staleness of its own harms no read.
+    long[] sorted =
+        standings
+            .filter(each -> !each.state.equals("loading") || each.reportedMs != null)
+            .mapToLong(each -> Objects.requireNonNullElse(each.charted(), Long.MAX_VALUE))
+            .sorted()
+            .toArray();
+    IntFunction<@Nullable Long> at = rank -> sorted[rank] == Long.MAX_VALUE ? null : sorted[rank];
+    int count = sorted.length;
     return count == 0
         ? null
         : new Spread(
-            sorted.get((count - 1) / 2),
-            sorted.get(Math.ceilDiv(count * 99, 100) - 1),
-            sorted.getLast());
+            at.apply((count - 1) / 2),
+            at.apply(Math.ceilDiv(count * 99, 100) - 1),
+            at.apply(count - 1));
   }
 
   static List<FleetStatus.Group> zones(List<Member> members) {
@@ -311,7 +334,7 @@ record Census(
         members.size(),
         states,
         (int) members.stream().filter(Member::outdated).count(),
-        spread(charted(members)),
+        spread(members.stream().map(Standing::of)),
         members.stream()
             .map(Member::memoryLeftBytes)
             .filter(Objects::nonNull)

@@ -33,7 +33,6 @@ final class Reporter {
   private final long incarnation;
   private final Map<Key, Waiting> waiting = new LinkedHashMap<>();
   private final Shortener shortener;
-  private @Nullable Parent sentTo;
   private long sequence;
   private @Nullable Report last;
   private long dueNanos;
@@ -74,10 +73,8 @@ final class Reporter {
   }
 
   void send(Parent primary) {
-    if (primary.lacksBases || !primary.equals(sentTo)) {
-      // What was sent to another may have been lost with it.
+    if (primary.lacksBases) {
       primary.lacksBases = false;
-      sentTo = primary;
       shortener.startAfresh();
     }
     boolean shortens = self.role() == Role.RELAY && primary.takesHeartbeats();

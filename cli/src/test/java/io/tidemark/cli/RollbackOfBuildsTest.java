@@ -43,8 +43,20 @@ class RollbackOfBuildsTest extends TableStory {
     run("rollback", "--to", 1, "--undo-reverts", "--wait");
     Matcher advice = Pattern.compile("`tidemark (revert .*?)`").matcher(refusal.replace("'", ""));
     assertThat(advice.find()).isTrue();
-    run((Object[]) (advice.group(1) + " --wait").split(" ", -1));
+    run((Object[]) advice.group(1).split(" ", -1));
     assertThat(run("get", "k").out()).contains("good", "old");
+  }
+
+  @Test
+  void itsAdviceNamesTheTableAndWaits() throws IOException {
+    run("table", "create", "users");
+    run("publish", build("good"), "--at", 0, "--table", "users", "--wait", "--force");
+    run("publish", build("bad"), "--at", 0, "--table", "users", "--wait", "--force");
+    run("write", lines("{'op': 'delete', 'key': 'k'}"), "--name", "etl", "--table", "users");
+    run("revert", "--writer", "etl", "--since", "1h", "--table", "users", "--wait");
+
+    assertThat(origin.run("rollback", "--to", 1, "--table", "users").err())
+        .containsPattern("`tidemark revert --table users [^`]* --wait`");
   }
 
   @Test

@@ -13,7 +13,7 @@ public record TableName(String value) implements Comparable<TableName> {
   private static final Pattern RULE = Pattern.compile("[a-z][a-z0-9_-]{0,62}");
   private static final Pattern SUGGESTED =
       Pattern.compile(
-          "(`tidemark (?:adopt|cut|follow|log|publish|restore|rollback|rollout|set-aside|sources|write|writers)(?: (?:list|release|resume|retire|status|unblock))?)(?![^`]*--table)(?=[ `])");
+          "(`tidemark (?:adopt|cut|follow|log|publish|restore|revert|rollback|rollout|set-aside|sources|write|writers)(?: (?:list|release|resume|retire|status|unblock))?)(?![^`]*--table)(?=[ `])");
   private static final int MOST_SHOWN = 80;
 
   /** The table that every cluster has. Its log id is the cluster's. */

@@ -54,7 +54,7 @@ public record UndoneReverts(BuildSite site, LongSupplier unixMillis) {
       return "the revert of version %d cannot be repeated, as its changes are older than the kept past"
           .formatted(revert.number());
     }
-    return "`tidemark revert --writer '%s' --since %s --until %s%s`"
+    return "`tidemark revert --writer '%s' --since %s --until %s%s --wait`"
         .formatted(
             changes.writer().replace("'", "'\\''"),
             Instant.ofEpochSecond(times.savedAt(changes.after() + 1)),

@@ -77,6 +77,36 @@ class SecondRevertTest extends TableStory {
   }
 
   @Test
+  void aBuildThatWasForcedPastTheFirstByMistakeIsNamedAndThenOverriddenForGood() throws IOException {
+    write("etl", JUNK.formatted("k"));
+    Path job = cut();
+    run("revert", "--writer", "etl", "--since", "1h", "--wait");
+    run("publish", lines(ROW.formatted("JUNK")), "--stamp", job, "--force=reverted", "--wait");
+
+    assertThat(origin.run("revert", "--writer", "etl", "--since", "1h", "--wait").code()).isOne();
+    run("revert", "--writer", "etl", "--since", "1h", "--over-builds", "--wait");
+    assertThat(run("get", "k").out()).contains("old");
+
+    run("revert", "--writer", "etl", "--since", "1h", "--wait");
+    write("crm", JUNK.formatted("k"));
+    run("revert", "--writer", "crm", "--since", "1h", "--wait");
+    assertThat(run("get", "k").out()).contains("old");
+  }
+
+  @Test
+  void oneThatWasForcedRightlyRaisesNoDoubtForAnotherWriter() throws IOException {
+    write("etl", JUNK.formatted("k"));
+    Path job = cut();
+    run("revert", "--writer", "etl", "--since", "1h", "--wait");
+    run("publish", lines(ROW.formatted("built")), "--stamp", job, "--force=reverted", "--wait");
+    write("crm", JUNK.formatted("k"));
+
+    run("revert", "--writer", "crm", "--since", "1h", "--wait");
+
+    assertThat(run("get", "k").out()).contains("built");
+  }
+
+  @Test
   void anErasedKeyThatIsRightAgainIsNotNamed() throws IOException {
     write("privacy", "{'op': 'erase', 'key': 'k'}");
     write("etl", JUNK.formatted("k"));

@@ -91,7 +91,7 @@ public final class Publication implements AutoCloseable {
       application = new Application(site, request, standing, senders);
       application.trial(head, null, job);
       application.checkBase(site.versions().history());
-      RevertedInput.of(site.versions()).check(request);
+      var _ = RevertedInput.of(site.versions()).check(request, recordsInput());
       crew = new Crew(site, start, job);
     } catch (IOException | RuntimeException e) {
       lease.close();
@@ -108,6 +108,10 @@ public final class Publication implements AutoCloseable {
   /** Those who take the rows. */
   public Crew crew() {
     return crew;
+  }
+
+  private boolean recordsInput() {
+    return site.catalog().features().contains(Features.RELEASE_5_1);
   }
 
   private Seam locate(long head, Job own) {
@@ -145,9 +149,9 @@ public final class Publication implements AutoCloseable {
             uploads.size() == 1
                 ? Stream.ofNullable(request.merged()).map(Merged::lines).toList()
                 : uploads.stream().map(each -> each.digest().low()).toList(),
-            site.catalog().features().contains(Features.RELEASE_5_1)
-                ? Objects.requireNonNullElse(request.cut(), "")
-                : null);
+            recordsInput() ? Objects.requireNonNullElse(request.cut(), "")
+                : null,
+            List.of());
     VersionHistory history = site.versions().history();
 
     LaterVersionsCheck lineage = lineage(seam, history);
@@ -262,7 +266,7 @@ public final class Publication implements AutoCloseable {
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
     application.checkBase(history);
-    new RevertedInput(history, site.versions().holds(), site.versions().tenures()).check(request);
+    List<Long> vouched = new RevertedInput(history, site.versions().holds(), site.versions().tenures()).check(request, !basis.isUnchecked());
     var lineage = lineage(seam, history);
     var descent =
         new Descent(
@@ -345,7 +349,7 @@ public final class Publication implements AutoCloseable {
           warehouse ? DirectWrites.pastReverted(seam.first(), history, site, job) : seam.first();
       String notice = DirectWrites.notice(request, Math.max(lease.after(), needless), site);
       Basis recorded =
-          lineage.recorded(warehouse ? basis.reflecting(Math.min(needless, seam.fed())) : basis);
+          lineage.recorded(warehouse ? basis.reflecting(Math.min(needless, seam.fed())) : basis).vouching(basis.isUnchecked() ? List.of() : vouched);
       Long version = request.dryRun() ? null : application.commit(draft, recorded);
       return draft.measures().result(version, base, verdict, rows.uploadedBytes(), notice);
     }

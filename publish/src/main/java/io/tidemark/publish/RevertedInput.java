@@ -13,6 +13,7 @@ import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.log.Seam;
 import io.tidemark.publish.log.Stamp;
 import io.tidemark.publish.log.VoidChanges;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,32 +34,40 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
     return new RevertedInput(versions.history(), versions.holds(), versions.tenures());
   }
 
-  /** A build of changed rows is from a cut of the newest version, so only its offsets count. */
-  void check(PublishRequest request) {
-    if ((request.changedOnly() && request.offsets() == null) || request.forces(Guess.REVERTED)) {
-      return;
-    }
+  /**
+   * A build of changed rows is from a cut of the newest version, so only its offsets count.
+   *
+   * @param recorded whether builds record their answers. Until then, any build is taken for one
+   * @return the reverts that it passes only on its publisher's word, given now or for an earlier
+   *     build
+   */
+  List<Long> check(PublishRequest request, boolean recorded) {
     List<Published> ancestry = history.ancestry(history.latest().map(Published::number).orElse(0L));
     List<Published> reverts = ancestry.stream().filter(VoidChanges::isRevert).toList();
     if (reverts.isEmpty()) {
-      return;
+      return List.of();
     }
     List<List<Published>> inputs =
         versionsRead(request.cut(), request.at())
             .map(version -> VoidChanges.revertsIn(version, history))
             .toList();
     Map<String, Long> offsets = request.offsets();
+    var vouched = new ArrayList<Long>();
     for (Published revert : reverts) {
       Reverted changes = VoidChanges.of(revert);
       // A job by offsets reads the same input night after night, and is asked only once.
       Predicate<Predicate<Basis>> answered =
           alike ->
-              offsets != null
-                  && laterByOffsets(revert, ancestry, request.changedOnly()).anyMatch(alike);
-      if (!request.changedOnly()
-          && request.at() > changes.after()
-          && !inputs.stream().allMatch(input -> input.contains(revert))
-          && !answered.test(earlier -> earlier.at() > changes.after())) {
+              request.forces(Guess.REVERTED)
+                  || (offsets != null
+                      && laterByOffsets(revert, ancestry, request.changedOnly())
+                          .filter(earlier -> !recorded || earlier.vouched().contains(revert.number()))
+                          .anyMatch(alike));
+      boolean inCut =
+          !request.changedOnly()
+              && request.at() > changes.after()
+              && !inputs.stream().allMatch(input -> input.contains(revert));
+      if (inCut && !answered.test(earlier -> earlier.at() > changes.after())) {
         throw refusal(revert, "Build again from a new cut, or if the rows owe nothing to them add");
       }
       Optional<String> source = sourceRead(changes, offsets);
@@ -68,7 +77,11 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
             "Have it leave out those records, such as the ones of the source %s. Once the rows owe nothing to them, publish one build with"
                 .formatted(Seam.quote(source.get())));
       }
+      if (inCut || source.isPresent()) {
+        vouched.add(revert.number());
+      }
     }
+    return vouched;
   }
 
   private static Stream<Basis> laterByOffsets(

@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.publish.Guess;
 import io.tidemark.api.publish.PublishRequest;
+import io.tidemark.api.publish.RevertReport;
 import io.tidemark.api.publish.Reverted;
 import io.tidemark.core.Change;
+import io.tidemark.core.Features;
 import io.tidemark.core.Tags;
 import io.tidemark.core.Write;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.log.Stamp;
+import io.tidemark.publish.past.Revert;
+import io.tidemark.publish.past.Times;
+import io.tidemark.publish.work.Job;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -193,6 +199,28 @@ class BuildAfterRevertTest extends ExpiringStory {
     publish(job, TestOrigin.request(warehouse(), Set.of(Guess.REVERTED)));
     publish(job, warehouse());
     assertThat(live(now)).isEqualTo(job);
+  }
+
+  @Test
+  void aNightFromBeforeTheUpgradeIsNoAnswerAndARepeatedRevertNamesItsTags() throws IOException {
+    List<String> upgraded = origin.features;
+    origin.features = List.of(Features.RELEASE_5);
+    long since = now += 10;
+    long before = origin.log.head();
+    feed("feed", JUNK);
+    revert(new Reverted("topic", Set.of("feed"), before, origin.log.head(), false));
+    job.put("u", JUNK.tags());
+    publish(job, TestOrigin.request(warehouse(), Set.of(Guess.REVERTED)));
+    publish(job, warehouse());
+    origin.features = upgraded;
+
+    assertThatThrownBy(() -> publish(job, warehouse())).hasMessageContaining("--force=reverted");
+    Times times = Times.of(origin.site, () -> 1000 * now, new Job());
+    RevertReport again =
+        new Revert("topic", Set.of("feed"), since, now, false)
+            .writeTo(OutputStream.nullOutputStream(), origin.log.head(), times, origin.site, new Job());
+    assertThat(again.contestedSamples())
+        .containsExactly(new RevertReport.Place("\"u\"", "\"consent\""));
   }
 
   @Test

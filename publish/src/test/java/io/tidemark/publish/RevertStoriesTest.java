@@ -71,6 +71,7 @@ class RevertStoriesTest extends ExpiringStory {
   private final long start = now;
   private Map<String, Tags> ballast;
   private Random dice;
+  private Publisher publisher;
   private Running hourly;
   private Running nightly;
   private long lastReached;
@@ -84,6 +85,8 @@ class RevertStoriesTest extends ExpiringStory {
   @MethodSource("seeds")
   void everyTagIsRightOrNamed(long seed) throws IOException {
     dice = new Random(seed * 7919);
+    // It empties the scratch folder, so it comes before anything works there.
+    publisher = new Publisher(origin.site);
     origin.servers.divideAmong(seed % 5 == 4 ? 3 : 0);
     origin.nowMillis = 1000 * now;
     ballast = new HashMap<>();
@@ -379,8 +382,7 @@ class RevertStoriesTest extends ExpiringStory {
   private void rollBack() throws IOException {
     if (version > 1) {
       int target = Math.max(1, version - 1 - dice.nextInt(3));
-      new Publisher(origin.site)
-          .rebuild(++version, new Terms("", target, false, false), Consent.ASSUMED);
+      publisher.rebuild(++version, new Terms("", target, false, false), Consent.ASSUMED);
       states.add(states.get(target - 1));
       told.add("version " + version + ": rollback to " + target);
     }

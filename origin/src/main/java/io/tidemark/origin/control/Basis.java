@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  *     the digest of its job's lines
  * @param cut the name of the cut that its stamp gave, or empty if that gave none. Null before
  *     {@code release-5-1}
+ * @param vouched the reverts whose changes its job may have read, and to which its publisher said
+ *     that it owes nothing. Not recorded before {@code release-5-1}
  */
 public record Basis(
     long at,
@@ -42,7 +44,8 @@ public record Basis(
     long keptFrom,
     @Nullable Transfer edits,
     List<Long> uploads,
-    @Nullable String cut) {
+    @Nullable String cut,
+    List<Long> vouched) {
   /** As {@link #first}, where release 0.4.0 keeps it and takes no harm from it. */
   public static final long CHANGED_ONLY = -1;
 
@@ -63,23 +66,34 @@ public record Basis(
       long kept,
       long keptFrom,
       @Nullable Transfer edits) {
-    this(at, offsets, first, files, parts, counted, kept, keptFrom, edits, List.of(), null);
+    this(at, offsets, first, files, parts, counted, kept, keptFrom, edits, List.of(), null, List.of());
   }
 
   public Basis keeping(long oldest, long newest) {
     return new Basis(
-        at, offsets, first, files, parts, counted, newest, oldest, edits, uploads, cut);
+        at, offsets, first, files, parts, counted, newest, oldest, edits, uploads, cut, vouched);
   }
 
   /** The same with another {@link #first}. */
   public Basis reflecting(long through) {
     return new Basis(
-        at, offsets, through, files, parts, counted, kept, keptFrom, edits, uploads, cut);
+        at, offsets, through, files, parts, counted, kept, keptFrom, edits, uploads, cut, vouched);
+  }
+
+  /** The same with another {@link #vouched}. */
+  public Basis vouching(List<Long> reverts) {
+    return new Basis(
+        at, offsets, first, files, parts, counted, kept, keptFrom, edits, uploads, cut, reverts);
+  }
+
+  /** Whether it is from before {@code release-5-1}, and so perhaps from a release that kept no revert out of builds. */
+  public boolean isUnchecked() {
+    return cut == null;
   }
 
   Basis withEdits(@Nullable Transfer other) {
     return new Basis(
-        at, offsets, first, files, parts, counted, kept, keptFrom, other, uploads, cut);
+        at, offsets, first, files, parts, counted, kept, keptFrom, other, uploads, cut, vouched);
   }
 
   /** Whether it is known to be a job's whole table. Neither a copy nor release 0.4.0 tells. */
@@ -112,7 +126,7 @@ public record Basis(
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits, uploads, cut);
+    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits, uploads, cut, vouched);
   }
 
   private static long hash(Map<String, Long> offsets) {
@@ -131,6 +145,7 @@ public record Basis(
     out.message(7, edits, Transfer::write).bool(8, counted).uint(9, keptFrom);
     out.values(10, uploads, (half, to) -> to.i64(half));
     out.message(11, cut, (name, to) -> to.string(1, name));
+    out.values(12, vouched, (revert, to) -> to.varint(revert));
   }
 
   static Basis read(FieldReader in) {
@@ -145,7 +160,8 @@ public record Basis(
         in.uint(9),
         in.optionalMessage(7, Transfer::read),
         in.values(10, Decoder::i64),
-        in.optionalMessage(11, named -> named.string(1)));
+        in.optionalMessage(11, named -> named.string(1)),
+        in.values(12, Decoder::varint));
   }
 
   private static void encode(Map<String, Long> offsets, Encoder out) {

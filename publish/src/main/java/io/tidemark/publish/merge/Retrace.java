@@ -204,6 +204,10 @@ public final class Retrace implements Closeable {
       boolean overwrites = logged.change().op() != Change.Op.INCREMENT;
       var hides = new BitSet();
       var overridden = new BitSet();
+      var suspected = new BitSet();
+      // To revert a change again takes back the word that a build since owed nothing to it.
+      long lastRevert =
+          isOwn ? own.version : undone.stream().mapToLong(Undo::version).max().orElseThrow();
       for (int i = next; i < steps.size(); i++) {
         Step step = steps.get(i);
         hides.set(i, overwrites && step.version() < voidFrom && step.mayLack(logged));
@@ -211,9 +215,12 @@ public final class Retrace implements Closeable {
           if (undo.overBuilds && undo.version == step.version()) {
             overridden.set(i);
           }
+          if (step.version() < lastRevert && step.mayBringBack(logged, undo.version)) {
+            suspected.set(i);
+          }
         }
       }
-      return new Shadow.Voided(voidFrom, hides, overridden, isOwn);
+      return new Shadow.Voided(voidFrom, hides, overridden, suspected, isOwn);
     }
 
     private void applyWaiting() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Decides, tag by tag, what later versions make of one row that is replayed without void changes.
  *
  * <p>A void change is <em>pending</em> at a version if it follows the tag's last valid overwrite,
- * and was not yet void there. A version that <em>speaks</em> for a tag gives it the stored value.
+ * and was not yet void there or may have been brought back. A version that <em>speaks</em> for a tag gives it the stored value.
  * If a change was pending, that value may owe something to it, so the tag is <em>in doubt</em>
  * until a valid overwrite, or a revert that overrides builds.
  */
@@ -32,9 +32,10 @@ final class Shadow {
    * @param voidFrom the first version in which it is void
    * @param hides the steps whose jobs' values it may have overwritten
    * @param overridden the steps that reverted it with {@code --over-builds}
+   * @param suspected the steps that may have brought it back, before it was reverted again
    * @param own whether the revert in hand takes it back
    */
-  record Voided(long voidFrom, BitSet hides, BitSet overridden, boolean own) {}
+  record Voided(long voidFrom, BitSet hides, BitSet overridden, BitSet suspected, boolean own) {}
 
   /** The edits of one row by a build of changed rows. {@code whole} if it deleted the row. */
   record Edited(Set<ByteBuffer> names, List<ByteBuffer> prefixes, boolean whole) {
@@ -65,6 +66,7 @@ final class Shadow {
   private static final class Tag {
     private final BitSet hiddenIn = new BitSet(0);
     private final BitSet overriddenIn = new BitSet(0);
+    private final BitSet suspectedIn = new BitSet(0);
     private @Nullable Logged overwrite;
 
     /** A change is pending at the versions below this. */
@@ -79,6 +81,7 @@ final class Shadow {
       var copy = new Tag();
       copy.hiddenIn.or(hiddenIn);
       copy.overriddenIn.or(overriddenIn);
+      copy.suspectedIn.or(suspectedIn);
       copy.overwrite = overwrite;
       copy.pendingBelow = pendingBelow;
       copy.everVoid = everVoid;
@@ -91,6 +94,7 @@ final class Shadow {
       pendingBelow = Math.max(pendingBelow, change.voidFrom);
       hiddenIn.or(change.hides);
       overriddenIn.or(change.overridden);
+      suspectedIn.or(change.suspected);
       everVoid = true;
       own |= change.own;
     }
@@ -99,6 +103,7 @@ final class Shadow {
       overwrite = valid;
       pendingBelow = 0;
       hiddenIn.clear();
+      suspectedIn.clear();
       doubted = false;
       misfit = false;
     }
@@ -107,7 +112,7 @@ final class Shadow {
     boolean hear(Version version, boolean changed, boolean edited) {
       // A revert leaves a tag that is in doubt as it is, so a later job may read that value.
       boolean pending =
-          version.step.version() < pendingBelow || (doubted && version.step.reverted() == null);
+          version.step.version() < pendingBelow || suspectedIn.get(version.index) || (doubted && version.step.reverted() == null);
       boolean speaks;
       if (version.isOfUnknownOrigin()) {
         pending = everVoid;

@@ -35,6 +35,13 @@ public record Step(
     return basis != null && lacks(basis, logged, false);
   }
 
+  /** Whether it may have a change that an earlier version reverted, for all that the origins know. */
+  boolean mayBringBack(Logged logged, long revert) {
+    return basis != null
+        && version > revert
+        && (basis.isUnchecked() || (basis.vouched().contains(revert) && !lacks(logged)));
+  }
+
   /** {@code folded} is the answer for a source whose offset the history has let go. */
   private static boolean lacks(Basis basis, Logged logged, boolean folded) {
     Map<String, Long> offsets = basis.offsets();

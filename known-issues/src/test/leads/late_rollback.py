@@ -50,7 +50,7 @@ def scenario():
     restart()
     if servers:
         c.cli("table", "place", "default")
-    c.cli("rollback", "--wait")
+    c.cli("rollback", "--allow-misfits", "--wait")
 
     def wrong(host):
         got = {row["key"]: row["tags"] for row in map(json.loads, host.call("/v1/dump")[1].splitlines()[1:])}

@@ -151,7 +151,7 @@ public final class OriginReplica {
       return new Stage.Counts(last.position(), anomalies, table().rows(), table().rowBytes());
     }
     Stage stage = stageOf(version);
-    return stage == null ? null : stage.counts();
+    return stage == null ? replica.parts().previous().counts(version) : stage.counts();
   }
 
   private @Nullable Stage stageOf(long version) {

@@ -30,7 +30,7 @@ final class PreviousVersion {
   private final Table table;
   private final Served served;
   private final Trail trail = new Trail();
-  private @Nullable Stage stage;
+  private volatile @Nullable Stage stage;
   private long version;
   private long keptAtNanos;
   private long lagNanos;
@@ -69,6 +69,13 @@ final class PreviousVersion {
       drop("its memory was needed");
     }
     return stage;
+  }
+
+  /** Its counts since it was replaced; null unless it is this version. Safe on any thread. */
+  Stage.@Nullable Counts counts(long wanted) {
+    Stage kept = stage;
+    var last = trail().last();
+    return kept != null && last != null && last.version() == wanted ? kept.counts() : null;
   }
 
   /** Takes back its stage from a rollback that did not switch. Any other stage is abandoned. */

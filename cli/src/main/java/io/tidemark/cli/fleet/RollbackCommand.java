@@ -42,6 +42,11 @@ public final class RollbackCommand extends Action {
       description = "Go back past a build even though that brings back reverted changes.")
   boolean undoReverts;
 
+  @Option(
+      names = "--allow-misfits",
+      description = "Go back even though later changes do not fit some of that table's rows.")
+  boolean allowMisfits;
+
   @Option(names = "--one-wave", description = "Switch the whole fleet at once, without canaries.")
   boolean oneWave;
 
@@ -103,6 +108,7 @@ public final class RollbackCommand extends Action {
         .query("id", id)
         .query("to", target)
         .query("undo_reverts", undoReverts ? true : null)
+        .query("allow_misfits", allowMisfits ? true : null)
         .query("one_wave", oneWave ? true : null)
         .patience(Duration.ofSeconds(10))
         .retryFor(Duration.ofSeconds(30));

@@ -1,5 +1,7 @@
 package io.tidemark.core.row;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.regex.Pattern;
@@ -9,7 +11,7 @@ import java.util.regex.Pattern;
  * bring. It drops neither the value nor the increment, and the order of increments does not matter.
  * It is part of the log's format.
  */
-final class ExactSum {
+public final class ExactSum {
   /** The bounds keep the work small, whatever a row holds. */
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?[0-9]{1,2000}(\\.[0-9]{1,2000})?([eE][-+]?[0-9]{1,3})?");
@@ -20,6 +22,20 @@ final class ExactSum {
   private static final Pattern AWAITS_EXPONENT = Pattern.compile("[-+]?[0-9.]++[eE]");
 
   private ExactSum() {}
+
+  /** Whether a value has the form that {@link #of} gives to text. */
+  public static boolean hasSumBeside(byte[] value) {
+    int plus = value.length - 1;
+    while (plus > 0 && (value[plus] == '-' || Character.isDigit(value[plus]))) {
+      plus--;
+    }
+    if (plus <= 0 || value[plus] != '+') {
+      return false;
+    }
+    var text = new String(value, ISO_8859_1);
+    return SUM.matcher(text).region(plus + 1, text.length()).matches()
+        && !DECIMAL.matcher(text).matches();
+  }
 
   /** {@code 100.0} and 3 give {@code 103}. Other text keeps the sum beside it: {@code abc+3}. */
   static String of(String value, long by) {

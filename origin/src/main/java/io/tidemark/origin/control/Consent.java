@@ -11,21 +11,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Consent {
   /** For work that has no caller, or whose caller cannot be asked. */
-  public static final Consent ASSUMED = new Consent(null);
+  public static final Consent ASSUMED = new Consent(null, true);
 
   private final @Nullable Duration patience;
+  private final boolean allowsMisfits;
   private CompletableFuture<Optional<String>> answer =
       CompletableFuture.completedFuture(Optional.empty());
   private CompletableFuture<Boolean> next = new CompletableFuture<>();
   private int questions;
 
-  private Consent(@Nullable Duration patience) {
+  private Consent(@Nullable Duration patience, boolean allowsMisfits) {
     this.patience = patience;
+    this.allowsMisfits = allowsMisfits;
   }
 
   /** A caller that takes longer to answer has gone. */
   public static Consent within(Duration patience) {
-    return new Consent(patience);
+    return within(patience, true);
+  }
+
+  static Consent within(Duration patience, boolean allowsMisfits) {
+    return new Consent(patience, allowsMisfits);
+  }
+
+  /** Whether it extends to a rollback whose rows do not fit the changes that were logged since. */
+  public boolean allowsMisfits() {
+    return allowsMisfits;
   }
 
   public Duration patience() {

@@ -37,25 +37,27 @@ public final class Rollbacks {
    * @param to 0 for the version that was the previous one at the id's first try
    */
   public CompletableFuture<Published> start(String id, long to, boolean oneWave) {
-    return start(id, to, oneWave, "", _ -> {});
+    return start(id, to, oneWave, true, "", _ -> {});
   }
 
   /**
    * The same, which the new version records as sent by this name.
    *
+   * @param allowsMisfits see {@link Consent#allowsMisfits}
    * @param check is given the target before each try, and throws to refuse it
    */
   public CompletableFuture<Published> start(
-      String id, long to, boolean oneWave, String sender, LongConsumer check) {
+      String id, long to, boolean oneWave, boolean allowsMisfits, String sender, LongConsumer check) {
     return start(
         id,
         to,
         oneWave,
+        allowsMisfits,
         (number, terms, consent) -> overtaking(number, terms.by(sender), consent, check));
   }
 
   private synchronized CompletableFuture<Published> start(
-      String id, long to, boolean oneWave, Rebuilder.Starter builder) {
+      String id, long to, boolean oneWave, boolean allowsMisfits, Rebuilder.Starter builder) {
     Control control = state.control();
     Optional<Published> done = control.history().withId(id);
     if (done.isPresent()) {
@@ -81,7 +83,7 @@ public final class Rollbacks {
     if (targets.size() > REMEMBERED) {
       targets.pollFirstEntry();
     }
-    Consent consent = Tickets.isRollbackId(id) ? Consent.within(POLLS_WITHIN) : Consent.ASSUMED;
+    Consent consent = Tickets.isRollbackId(id) ? Consent.within(POLLS_WITHIN, allowsMisfits) : Consent.ASSUMED;
     CompletableFuture<Published> result =
         builder
             .start(control.history().next(), new Terms(id, target, false, oneWave), consent)
@@ -140,6 +142,6 @@ public final class Rollbacks {
       return CompletableFuture.completedFuture(null);
     }
     String id = Releases.AFTER_HALT + new UUID(random.nextLong(), random.nextLong());
-    return start(id, control.history().live().orElseThrow().number(), true, rebuilder);
+    return start(id, control.history().live().orElseThrow().number(), /* oneWave= */ true, /* allowsMisfits= */ true, rebuilder);
   }
 }

@@ -99,6 +99,11 @@ public interface Versions extends VersionView {
   /** Whether a {@link #scan} of it need not wait for a load. A retired version may be kept too. */
   boolean isInMemory(long version);
 
+  /** Whether it is in memory, and every change that it has taken there has fitted its row. */
+  default boolean isKnownToFit(long version) {
+    return false;
+  }
+
   /**
    * The exact state of a version at or past a position, once it is loaded here and a majority of
    * the origins has the same digest for it. The caller closes it. For a retired version that no

@@ -227,6 +227,11 @@ public record OriginVersions(
   }
 
   @Override
+  public boolean isKnownToFit(long version) {
+    return tables.counts(version).filter(counts -> counts.misfits() == 0).isPresent();
+  }
+
+  @Override
   public CompletableFuture<Scan> scan(long version, long atLeast) {
     return exactState(version, atLeast).thenApply(ExactState::scan);
   }

@@ -1,22 +1,28 @@
 package io.tidemark.publish.build;
 
 import io.tidemark.bulk.Chunks;
+import io.tidemark.core.BatchIndex;
 import io.tidemark.core.Catalog.Transfer;
+import io.tidemark.core.Change;
 import io.tidemark.core.RowChunk;
 import io.tidemark.core.Shards;
 import io.tidemark.core.source.Cursors;
 import io.tidemark.core.version.Manifest;
 import io.tidemark.core.version.VersionChain;
+import io.tidemark.formats.BytesJson;
 import io.tidemark.origin.control.NewVersion;
 import io.tidemark.origin.control.NotAllowedException;
 import io.tidemark.origin.control.Pinned;
 import io.tidemark.origin.control.Published;
 import io.tidemark.origin.control.RolledSnapshot;
 import io.tidemark.origin.control.Terms;
+import io.tidemark.origin.control.VersionHistory;
 import io.tidemark.origin.control.Versions;
 import io.tidemark.publish.log.Seam;
 import io.tidemark.publish.merge.Descent;
+import io.tidemark.publish.merge.Found;
 import io.tidemark.publish.roll.StoredChunks;
+import io.tidemark.publish.rows.EncodedRow;
 import io.tidemark.publish.work.Job;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +55,7 @@ public final class Rollback {
   private final Terms terms;
   private final VersionChain chain;
   private final boolean rolled;
+  private final long storedAt;
   private final Job job;
   private boolean inMemory;
 
@@ -59,6 +67,7 @@ public final class Rollback {
     this.terms = terms;
     chain = RolledSnapshot.latest(site.versions(), terms.rollbackOf(), own);
     rolled = !chain.equals(own);
+    storedAt = own.last().position();
     this.job = job;
     inMemory = site.versions().isInMemory(terms.rollbackOf());
   }
@@ -87,7 +96,7 @@ public final class Rollback {
     }
     Draft built;
     try {
-      built = withRows(chain, order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
+      built = withRows(chain, true, order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
     } catch (NotAllowedException | UncheckedIOException e) {
       if (!extensible || (e instanceof NotAllowedException own && !own.code().equals("no_room"))) {
         throw e;
@@ -96,7 +105,58 @@ public final class Rollback {
       return extend(bases);
     }
     try (Draft draft = built) {
+      if (mayMisfit(bases)) {
+        requireFit(draft.found());
+      }
       return draft.commit(terms, null);
+    }
+  }
+
+  /** Writes were checked against the live table. That is the first base, unless it is lost. */
+  private boolean mayMisfit(List<Long> bases) {
+    VersionHistory history = site.versions().history();
+    long live = history.live().map(Published::number).orElse(0L);
+    return !job.consent().allowsMisfits()
+        && bases.indexOf(live) == 0
+        && history.buildBehind(live) != history.buildBehind(terms.rollbackOf())
+        && !site.versions().isKnownToFit(terms.rollbackOf());
+  }
+
+  private void requireFit(Found found) {
+    EncodedRow overfull = found.newlyOverfull();
+    if (overfull != null) {
+      throw misfit(
+          "the row %s would pass the limit on a row's size".formatted(BytesJson.quote(overfull.key())));
+    } else if (found.misfit() != null && hasIncrements()) {
+      throw misfit(found.misfit());
+    }
+  }
+
+  /** Text such as UTC+2 only looks like a sum, which shows if nothing was counted. */
+  private boolean hasIncrements() {
+    long head = job.await(site.versions().sync());
+    for (var batches = site.log().range(storedAt, head); batches.hasNext(); job.check()) {
+      var batch = BatchIndex.of(batches.next());
+      if (IntStream.range(0, batch.size()).anyMatch(i -> batch.op(i) == Change.Op.INCREMENT)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private NotAllowedException misfit(String row) {
+    return new NotAllowedException(
+        "change_does_not_fit",
+        "changes that were saved since may not fit version %d: %s. Overwrite such rows first, or to go back with them as they are add --allow-misfits"
+            .formatted(terms.rollbackOf(), row));
+  }
+
+  /** Compares all the rows, where a delta was given up before it had. */
+  private Found compareWith(long base) {
+    var endless = new DeltaTask.Limit(Long.MAX_VALUE, Long.MAX_VALUE, /* optional= */ false);
+    try (var delta = new Delta(crew, base, job)) {
+      var _ = withRows(chain, false, order -> delta.run(site.log(), order, endless, false));
+      return delta.pieces.found();
     }
   }
 
@@ -129,13 +189,13 @@ public final class Rollback {
   }
 
   /** Reads the restored version from memory while a majority keeps it, and otherwise from disk. */
-  private <T> T withRows(VersionChain stored, Function<Order, T> work) {
+  private <T> T withRows(VersionChain stored, boolean store, Function<Order, T> work) {
     long version = terms.rollbackOf();
     try (Pinned state = pin()) {
       var restored =
           new Order.Restored(version, stored, state == null ? null : Order.Base.of(version, state));
       Seam seam = Seam.at(state == null ? stored.last().position() : state.position());
-      return work.apply(new Order(number, seam, 0, restored, /* store= */ true, Descent.NO_JOB));
+      return work.apply(new Order(number, seam, 0, restored, store, Descent.NO_JOB));
     }
   }
 
@@ -157,10 +217,15 @@ public final class Rollback {
         deltas.add(new Delta(crew, base, job));
         if (!withRows(
             chain,
+            true,
             order ->
                 deltas.getLast().run(site.log(), order, DeltaTask.Limit.beside(chain), false))) {
           deltas.removeLast().close();
         }
+      }
+      if (mayMisfit(bases)) {
+        boolean compared = !deltas.isEmpty() && deltas.getFirst().base == bases.getFirst();
+        requireFit(compared ? deltas.getFirst().pieces.found() : compareWith(bases.getFirst()));
       }
       if (!inMemory) {
         // Nothing else has read a retired version lately, and no table could replace what is lost.

@@ -149,6 +149,13 @@ public final class Findings implements Closeable {
           log,
           this::doubt);
     }
+    if (restores) {
+      if (firstBase != null) {
+        misfit.compareAndSet(null, MisfitRows.summedText(next, firstBase, log.time()));
+        newlyOverfull.compareAndSet(null, MisfitRows.overfull(next, firstBase, log.time()));
+      }
+      return;
+    }
     misfit.compareAndSet(null, misfits.first(next, firstBase, erased));
     for (EncodedRow row : overfull) {
       if (Misfits.isOverfull(next.get(row))

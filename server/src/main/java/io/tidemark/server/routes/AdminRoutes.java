@@ -102,6 +102,7 @@ public record AdminRoutes(
                 name,
                 request.queryLong("to", 0),
                 request.queryFlag("one_wave"),
+                request.queryFlag("allow_misfits"),
                 state.features().contains(Features.RELEASE_5) ? request.caller() : "",
                 request.queryFlag("undo_reverts") ? _ -> {} : undoneReverts::check)
             .thenApply(Optional::of);

@@ -1,0 +1,8 @@
+# Changed tests: rollbacks and reverts
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `MisfitIncrementsTest`, for `abc` | The rollback must first be refused and change nothing, and then runs with `--allow-misfits` | It requires the same values afterwards |
+| `late_rollback.py` | Its rollback has that flag | It makes misfits on purpose, and compares the same table |
+| `RollbackOfBuildsTest.itUndoesARevertOnlyIfAsked…` | Runs the advice as it is, and no longer adds `--wait` | Stricter |
+| `RevertStoriesTest` | Makes its `Publisher` once, at the start | Each new one emptied the scratch folder under the table servers, which failed one story of 150. No story or assertion changed |

@@ -164,6 +164,36 @@ class StoppedCommandsTest {
   }
 
   @Test
+  void aWordThatIsOnItsWayWhileTheVersionsAreListedPublishesNothing() throws IOException {
+    try (var way = new Gate()) {
+      var seen = new ArrayList<Integer>();
+      way.interpose(
+          "/commit",
+          () -> {
+            seen.add(versions());
+            way.interpose("POST /v1/tickets", () -> seen.add(versions()));
+          });
+      way.open();
+      String table = dir.resolve("table.jsonl").toString();
+      Outcome outcome = Outcome.at(way.before(origin.url()), "publish", table, "--at", "0");
+      assertThat(outcome.code()).as(outcome.err()).isZero();
+      assertThat(seen).as("as it was sent, and when it was asked again").containsExactly(1, 1);
+    }
+  }
+
+  @Test
+  void aListThatCannotWaitForACommitSaysSo() {
+    Call open = Call.post("/v1/tickets").query("lifetime_ms", 600_000).query("for_commit", true);
+    String ticket = origin.call(open).path("ticket").asString();
+    Call list = Call.get("/v1/versions").patience(Duration.ofMinutes(1));
+    assertThat(origin.call(list).path("committing").asBoolean()).isTrue();
+
+    origin.call(Call.of("DELETE", "/v1/tickets/" + ticket));
+    ticket();
+    assertThat(origin.call(list).path("committing").asBoolean()).isFalse();
+  }
+
+  @Test
   @ExpectedToFail("the command's last word may be on its way when it dies")
   void aCommandThatIsCutOffJustAfterItsWordPublishesNothing() throws IOException {
     try (Reply reply = open(true)) {

@@ -23,6 +23,7 @@ public final class Ticket implements AutoCloseable {
   private final String path;
   private final Duration retryFor;
   private final Duration term;
+  private final boolean forCommit;
 
   private volatile String name;
 
@@ -44,16 +45,17 @@ public final class Ticket implements AutoCloseable {
     this(origins, longest, PATH);
   }
 
-  /** One that may lapse before that call has given up. */
-  public Ticket(Origins origins, Call longest, Duration term) {
-    this(origins, longest, PATH, term);
+  /** One under which a build commits, which a list of versions waits for. */
+  public static Ticket forCommit(Origins origins, Call word, Duration term) {
+    return new Ticket(origins, word, PATH, term, true);
   }
 
   private Ticket(Origins origins, Call longest, String path) {
-    this(origins, longest, path, longest.retryFor().plus(longest.patience()));
+    this(origins, longest, path, longest.retryFor().plus(longest.patience()), false);
   }
 
-  private Ticket(Origins origins, Call longest, String path, Duration term) {
+  private Ticket(Origins origins, Call longest, String path, Duration term, boolean forCommit) {
+    this.forCommit = forCommit;
     this.path = path;
     this.origins = origins;
     retryFor = longest.retryFor();
@@ -90,7 +92,7 @@ public final class Ticket implements AutoCloseable {
     lapsedEarly = false;
     lifetime = term;
     askedNanos = System.nanoTime();
-    Call call = Call.post(path).retryFor(retryFor).query("lifetime_ms", term.toMillis());
+    Call call = Call.post(path).retryFor(retryFor).query("lifetime_ms", term.toMillis()).query("for_commit", forCommit ? true : null);
     String drawn = Replies.tree(origins.call(call)).path("ticket").asString();
     openedNanos = System.nanoTime();
     return UUID.fromString(drawn).toString();

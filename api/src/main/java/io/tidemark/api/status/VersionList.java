@@ -3,14 +3,21 @@ package io.tidemark.api.status;
 import io.tidemark.api.publish.Reverted;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The answer of {@code GET /v1/versions}, oldest first.
  *
  * @param now on the clock that dates the versions, which stands still while a lone origin is down
+ * @param committing whether a {@code publish} that had begun to commit may yet add one
  */
-public record VersionList(List<Entry> versions, Instant now) {
+public record VersionList(List<Entry> versions, Instant now, Boolean committing) {
+  public VersionList {
+    // An origin of release 0.5.0 does not say.
+    committing = Objects.requireNonNullElse(committing, false);
+  }
+
   /**
    * One version.
    *

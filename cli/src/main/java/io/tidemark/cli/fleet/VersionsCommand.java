@@ -22,6 +22,10 @@ public final class VersionsCommand extends Action {
   @Override
   public Integer call() throws IOException {
     JsonNode answer = cluster.ask(Call.get("/v1/versions"));
+    while (answer.path("committing").asBoolean(false)) {
+      progress("waiting to see whether a build commits");
+      answer = cluster.ask(Call.get("/v1/versions"));
+    }
     List<VersionList.Entry> versions = Replies.as(VersionList.class, answer).versions();
     var table =
         new Columns(

@@ -21,6 +21,9 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
 
   private static final String ROLLBACK = "rollback@";
 
+  /** No drawn name starts so, as each has a 4 or a 3 for the last of these digits. */
+  private static final String FOR_COMMIT = "00000000-0000-0";
+
   record Ticket(String name, long openedMillis, long untilMillis, boolean ended) {}
 
   /** The id of a rollback that commits only while this ticket is open. */
@@ -30,6 +33,20 @@ public record Tickets(List<Ticket> all, long steeredMillis) {
 
   static boolean isRollbackId(String id) {
     return id.startsWith(ROLLBACK);
+  }
+
+  /** A drawn name, marked as that of a ticket under which a build is to commit. */
+  public static String forCommit(String drawn) {
+    return FOR_COMMIT + drawn.substring(FOR_COMMIT.length());
+  }
+
+  public static boolean isForCommit(String name) {
+    return name.startsWith(FOR_COMMIT);
+  }
+
+  /** The names of those that are open, or have only lapsed. */
+  public List<String> unended() {
+    return all.stream().filter(each -> !each.ended).map(Ticket::name).toList();
   }
 
   boolean isOpen(String name, long nowMillis) {

@@ -44,14 +44,19 @@ public record StatusRoutes(
     http.get("/v1/rollout", Permission.OBSERVE, this::rollout);
   }
 
+  /** Those that poll for the last few do not wait for a commit. */
   private Response versions(Request request) {
+    ControlAnswers.await(proposer.sync());
+    boolean committing =
+        request.query("last") == null
+            && !new PendingCommits(observer.state(), proposer, observer.wallMillis()).settle();
     List<VersionList.Entry> all =
         VersionLists.of(
-            synced().control().history(),
+            observer.state().control().history(),
             observer.table().builds() ? null : observer.table().figures().orElse(null));
     int last = Math.clamp(request.queryLong("last", all.size()), 0, all.size());
     var now = Instant.ofEpochMilli(observer.wallMillis().getAsLong());
-    return Response.json(new VersionList(all.subList(all.size() - last, all.size()), now));
+    return Response.json(new VersionList(all.subList(all.size() - last, all.size()), now, committing));
   }
 
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */

@@ -165,7 +165,8 @@ public record TicketRoutes(CommandSender proposer, LongSupplier ledgerMillis) {
 
   /** The name is drawn here, so that a late copy of this request opens a ticket that nobody has. */
   private Response open(Request request) {
-    String name = UUID.randomUUID().toString();
+    String drawn = UUID.randomUUID().toString();
+    String name = request.queryFlag("for_commit") ? Tickets.forCommit(drawn) : drawn;
     open(name, lifetime(request, LIFETIME));
     return Response.json(Map.of("ticket", name));
   }

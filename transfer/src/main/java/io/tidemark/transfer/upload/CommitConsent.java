@@ -30,7 +30,7 @@ final class CommitConsent implements AutoCloseable {
   void give() {
     boolean first = ticket == null;
     close();
-    ticket = first ? new Ticket(origins, call, FIRST_TERM) : new Ticket(origins, call);
+    ticket = Ticket.forCommit(origins, call, first ? FIRST_TERM : call.retryFor().plus(call.patience()));
     origins.callAt(builder, ticket.on(call));
   }
 

@@ -77,7 +77,8 @@ class SecondRevertTest extends TableStory {
   }
 
   @Test
-  void aBuildThatWasForcedPastTheFirstByMistakeIsNamedAndThenOverriddenForGood() throws IOException {
+  void aBuildThatWasForcedPastTheFirstByMistakeIsNamedAndThenOverriddenForGood()
+      throws IOException {
     write("etl", JUNK.formatted("k"));
     Path job = cut();
     run("revert", "--writer", "etl", "--since", "1h", "--wait");

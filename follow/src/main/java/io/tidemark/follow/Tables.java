@@ -153,7 +153,8 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       String id = Taken.id(state, identities.getFirst(), direct.areOpen() ? direct.settled() : at);
       upload(
           PublishRequest.trusted(id, at, offsets, PLACES, null, /* oneWave= */ false, ageMs)
-              .following(state.version()),
+              .following(state.version())
+              .after(state.captured().reverts()),
           table);
     }
   }
@@ -173,7 +174,10 @@ record Tables(Upstream upstream, Origins origins, Consumer<String> progress) {
       return;
     }
     Call rollback =
-        Call.post("/v1/rollback").query("to", to).query("id", "undo-for-v" + state.version());
+        Call.post("/v1/rollback")
+            .query("to", to)
+            .query("allow_misfits", true)
+            .query("id", "undo-for-v" + state.version());
     try (var ticket = new Ticket(origins, rollback)) {
       while (ticket.call(rollback).path("building").asBoolean(false)) {
         progress.accept("rolling back to version " + to);

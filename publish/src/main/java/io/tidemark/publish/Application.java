@@ -192,7 +192,8 @@ final class Application {
         basis,
         Objects.requireNonNullElse(request.ageMs(), 0L),
         senders.getFirst(),
-        request.reverted());
+        request.reverted(),
+        site.catalog().features().contains(Features.RELEASE_5_1) ? request.formerReverts() : null);
   }
 
   private Premises premises(long position, boolean hasDeadlines) {

@@ -91,7 +91,9 @@ public final class Publication implements AutoCloseable {
       application = new Application(site, request, standing, senders);
       application.trial(head, null, job);
       application.checkBase(site.versions().history());
-      var _ = RevertedInput.of(site.versions()).check(request, recordsInput());
+      var _ =
+          RevertedInput.of(site.versions())
+              .check(request, request.offsets() == null ? request.at() : head, recordsInput());
       crew = new Crew(site, start, job);
     } catch (IOException | RuntimeException e) {
       lease.close();
@@ -149,8 +151,7 @@ public final class Publication implements AutoCloseable {
             uploads.size() == 1
                 ? Stream.ofNullable(request.merged()).map(Merged::lines).toList()
                 : uploads.stream().map(each -> each.digest().low()).toList(),
-            recordsInput() ? Objects.requireNonNullElse(request.cut(), "")
-                : null,
+            recordsInput() ? Objects.requireNonNullElse(request.cut(), "") : null,
             List.of());
     VersionHistory history = site.versions().history();
 
@@ -266,7 +267,9 @@ public final class Publication implements AutoCloseable {
     VersionHistory history = site.versions().history();
     long base = history.latest().map(Published::number).orElse(0L);
     application.checkBase(history);
-    List<Long> vouched = new RevertedInput(history, site.versions().holds(), site.versions().tenures()).check(request, !basis.isUnchecked());
+    List<Long> vouched =
+        new RevertedInput(history, site.versions().holds(), site.versions().tenures())
+            .check(request, seam.first(), !basis.isUnchecked());
     var lineage = lineage(seam, history);
     var descent =
         new Descent(
@@ -349,7 +352,9 @@ public final class Publication implements AutoCloseable {
           warehouse ? DirectWrites.pastReverted(seam.first(), history, site, job) : seam.first();
       String notice = DirectWrites.notice(request, Math.max(lease.after(), needless), site);
       Basis recorded =
-          lineage.recorded(warehouse ? basis.reflecting(Math.min(needless, seam.fed())) : basis).vouching(basis.isUnchecked() ? List.of() : vouched);
+          lineage
+              .recorded(warehouse ? basis.reflecting(Math.min(needless, seam.fed())) : basis)
+              .vouching(basis.isUnchecked() ? List.of() : vouched);
       Long version = request.dryRun() ? null : application.commit(draft, recorded);
       return draft.measures().result(version, base, verdict, rows.uploadedBytes(), notice);
     }

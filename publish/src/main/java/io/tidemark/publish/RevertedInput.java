@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * them, so its rows would bring them back.
  */
 public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures tenures) {
-  private static final String CODE = "input_reverted";
+  static final String CODE = "input_reverted";
 
   public static RevertedInput of(Versions versions) {
     return new RevertedInput(versions.history(), versions.holds(), versions.tenures());
@@ -37,22 +37,34 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
   /**
    * A build of changed rows is from a cut of the newest version, so only its offsets count.
    *
+   * @param first see {@link Seam#first}; the head, until that is known
    * @param recorded whether builds record their answers. Until then, any build is taken for one
    * @return the reverts that it passes only on its publisher's word, given now or for an earlier
    *     build
    */
-  List<Long> check(PublishRequest request, boolean recorded) {
+  List<Long> check(PublishRequest request, long first, boolean recorded) {
     List<Published> ancestry = history.ancestry(history.latest().map(Published::number).orElse(0L));
     List<Published> reverts = ancestry.stream().filter(VoidChanges::isRevert).toList();
+    var vouched = new ArrayList<Long>();
+    CopiedReverts copied = CopiedReverts.in(ancestry).orElse(null);
+    if (copied != null) {
+      long copy = copied.copy().number();
+      boolean readEarlier =
+          !request.changedOnly()
+              && request.at() > 0
+              && versionsRead(request.cut(), request.at()).anyMatch(read -> read < copy);
+      if (copied.check(request, first, readEarlier, ancestry)) {
+        vouched.add(copy);
+      }
+    }
     if (reverts.isEmpty()) {
-      return List.of();
+      return vouched;
     }
     List<List<Published>> inputs =
         versionsRead(request.cut(), request.at())
             .map(version -> VoidChanges.revertsIn(version, history))
             .toList();
     Map<String, Long> offsets = request.offsets();
-    var vouched = new ArrayList<Long>();
     for (Published revert : reverts) {
       Reverted changes = VoidChanges.of(revert);
       // A job by offsets reads the same input night after night, and is asked only once.
@@ -61,7 +73,8 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
               request.forces(Guess.REVERTED)
                   || (offsets != null
                       && laterByOffsets(revert, ancestry, request.changedOnly())
-                          .filter(earlier -> !recorded || earlier.vouched().contains(revert.number()))
+                          .filter(
+                              earlier -> !recorded || earlier.vouched().contains(revert.number()))
                           .anyMatch(alike));
       boolean inCut =
           !request.changedOnly()
@@ -70,7 +83,7 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
       if (inCut && !answered.test(earlier -> earlier.at() > changes.after())) {
         throw refusal(revert, "Build again from a new cut, or if the rows owe nothing to them add");
       }
-      Optional<String> source = sourceRead(changes, offsets);
+      Optional<String> source = sourceRead(firstOffsets(changes), offsets);
       if (source.isPresent() && !answered.test(earlier -> hasRecords(earlier, changes))) {
         throw refusal(
             revert,
@@ -86,8 +99,12 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
 
   private static Stream<Basis> laterByOffsets(
       Published revert, List<Published> ancestry, boolean changedOnly) {
-    return ancestry.stream()
-        .filter(build -> build.number() > revert.number())
+    return byOffsets(
+        ancestry.stream().filter(build -> build.number() > revert.number()).toList(), changedOnly);
+  }
+
+  static Stream<Basis> byOffsets(List<Published> builds, boolean changedOnly) {
+    return builds.stream()
         .flatMap(build -> Stream.ofNullable(build.terms().basis()))
         .filter(basis ->
             (changedOnly ? basis.isChangedOnly() : basis.isWhole()) && basis.offsets() != null);
@@ -95,16 +112,19 @@ public record RevertedInput(VersionHistory history, List<Hold> holds, Tenures te
 
   /** An old build's offsets may be folded away, but not how far it had the whole log. */
   private static boolean hasRecords(Basis build, Reverted changes) {
-    return build.first() >= changes.through() || sourceRead(changes, build.offsets()).isPresent();
+    return build.first() >= changes.through()
+        || sourceRead(firstOffsets(changes), build.offsets()).isPresent();
+  }
+
+  static Map<String, Long> firstOffsets(Reverted changes) {
+    return Objects.requireNonNullElseGet(
+        changes.firstOffsets(),
+        () -> changes.sources().stream().collect(Collectors.toMap(name -> name, _ -> 0L)));
   }
 
   /** A source of which these offsets include a reverted record. */
-  private static Optional<String> sourceRead(
-      Reverted changes, @Nullable Map<String, Long> offsets) {
-    Map<String, Long> firsts =
-        Objects.requireNonNullElseGet(
-            changes.firstOffsets(),
-            () -> changes.sources().stream().collect(Collectors.toMap(name -> name, _ -> 0L)));
+  static Optional<String> sourceRead(
+      Map<String, Long> firsts, @Nullable Map<String, Long> offsets) {
     return firsts.entrySet().stream()
         .filter(first ->
             offsets != null

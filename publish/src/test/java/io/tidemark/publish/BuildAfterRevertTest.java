@@ -218,7 +218,8 @@ class BuildAfterRevertTest extends ExpiringStory {
     Times times = Times.of(origin.site, () -> 1000 * now, new Job());
     RevertReport again =
         new Revert("topic", Set.of("feed"), since, now, false)
-            .writeTo(OutputStream.nullOutputStream(), origin.log.head(), times, origin.site, new Job());
+            .writeTo(
+                OutputStream.nullOutputStream(), origin.log.head(), times, origin.site, new Job());
     assertThat(again.contestedSamples())
         .containsExactly(new RevertReport.Place("\"u\"", "\"consent\""));
   }

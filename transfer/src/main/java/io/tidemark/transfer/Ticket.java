@@ -92,7 +92,11 @@ public final class Ticket implements AutoCloseable {
     lapsedEarly = false;
     lifetime = term;
     askedNanos = System.nanoTime();
-    Call call = Call.post(path).retryFor(retryFor).query("lifetime_ms", term.toMillis()).query("for_commit", forCommit ? true : null);
+    Call call =
+        Call.post(path)
+            .retryFor(retryFor)
+            .query("lifetime_ms", term.toMillis())
+            .query("for_commit", forCommit ? true : null);
     String drawn = Replies.tree(origins.call(call)).path("ticket").asString();
     openedNanos = System.nanoTime();
     return UUID.fromString(drawn).toString();

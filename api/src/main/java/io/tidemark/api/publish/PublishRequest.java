@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param unfit for such a part, a complaint for each option that fits none of its files
  * @param merged null unless its rows were made by a merge
  * @param reverted null unless it is a revert, which only an operator may publish
+ * @param formerReverts null unless another cluster has served it, and reverts stand in it
  */
 public record PublishRequest(
     String id,
@@ -64,7 +65,8 @@ public record PublishRequest(
     @Nullable Map<String, String> reading,
     @Nullable List<String> unfit,
     @Nullable Merged merged,
-    @Nullable Reverted reverted) {
+    @Nullable Reverted reverted,
+    @Nullable FormerReverts formerReverts) {
 
   /** The offset of a source of which a table holds nothing. */
   public static final long NOTHING = -1;
@@ -137,6 +139,10 @@ public record PublishRequest(
 
   public PublishRequest mergedFrom(@Nullable Merged lines) {
     return copy().merged(lines).build();
+  }
+
+  public PublishRequest after(@Nullable FormerReverts reverts) {
+    return copy().formerReverts(reverts).build();
   }
 
   public PublishRequest reverting(Reverted changes) {

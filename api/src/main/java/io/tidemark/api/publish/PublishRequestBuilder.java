@@ -32,6 +32,7 @@ public final class PublishRequestBuilder {
   private @Nullable List<String> unfit;
   private @Nullable Merged merged;
   private @Nullable Reverted reverted;
+  private @Nullable FormerReverts formerReverts;
 
   PublishRequestBuilder(long at, List<String> files) {
     this.at = at;
@@ -63,6 +64,7 @@ public final class PublishRequestBuilder {
     unfit = from.unfit();
     merged = from.merged();
     reverted = from.reverted();
+    formerReverts = from.formerReverts();
   }
 
   public PublishRequestBuilder id(String id) {
@@ -180,6 +182,11 @@ public final class PublishRequestBuilder {
     return this;
   }
 
+  PublishRequestBuilder formerReverts(@Nullable FormerReverts formerReverts) {
+    this.formerReverts = formerReverts;
+    return this;
+  }
+
   PublishRequestBuilder reverted(@Nullable Reverted reverted) {
     this.reverted = reverted;
     return this;
@@ -211,6 +218,7 @@ public final class PublishRequestBuilder {
         reading,
         unfit,
         merged,
-        reverted);
+        reverted,
+        formerReverts);
   }
 }

@@ -289,6 +289,7 @@ public final class BackupCommand extends TablesAction {
         state.ageMs(),
         table,
         features,
-        state.history());
+        state.history(),
+        state.reverts());
   }
 }

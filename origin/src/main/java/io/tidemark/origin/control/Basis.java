@@ -66,7 +66,9 @@ public record Basis(
       long kept,
       long keptFrom,
       @Nullable Transfer edits) {
-    this(at, offsets, first, files, parts, counted, kept, keptFrom, edits, List.of(), null, List.of());
+    this(
+        at, offsets, first, files, parts, counted, kept, keptFrom, edits, List.of(), null,
+        List.of());
   }
 
   public Basis keeping(long oldest, long newest) {
@@ -86,7 +88,10 @@ public record Basis(
         at, offsets, first, files, parts, counted, kept, keptFrom, edits, uploads, cut, reverts);
   }
 
-  /** Whether it is from before {@code release-5-1}, and so perhaps from a release that kept no revert out of builds. */
+  /**
+   * Whether it is from before {@code release-5-1}, and so perhaps from a release that kept no
+   * revert out of builds.
+   */
   public boolean isUnchecked() {
     return cut == null;
   }
@@ -126,7 +131,8 @@ public record Basis(
     var rest = new TreeMap<>(offsets);
     rest.entrySet().removeIf(own -> own.getValue() <= later.getOrDefault(own.getKey(), -1L));
     rest.put(HASH, offsets.containsKey(HASH) ? offsets.get(HASH) : hash(offsets));
-    return new Basis(at, rest, first, files, parts, counted, kept, keptFrom, edits, uploads, cut, vouched);
+    return new Basis(
+        at, rest, first, files, parts, counted, kept, keptFrom, edits, uploads, cut, vouched);
   }
 
   private static long hash(Map<String, Long> offsets) {

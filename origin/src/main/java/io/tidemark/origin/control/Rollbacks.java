@@ -47,7 +47,12 @@ public final class Rollbacks {
    * @param check is given the target before each try, and throws to refuse it
    */
   public CompletableFuture<Published> start(
-      String id, long to, boolean oneWave, boolean allowsMisfits, String sender, LongConsumer check) {
+      String id,
+      long to,
+      boolean oneWave,
+      boolean allowsMisfits,
+      String sender,
+      LongConsumer check) {
     return start(
         id,
         to,
@@ -83,7 +88,8 @@ public final class Rollbacks {
     if (targets.size() > REMEMBERED) {
       targets.pollFirstEntry();
     }
-    Consent consent = Tickets.isRollbackId(id) ? Consent.within(POLLS_WITHIN, allowsMisfits) : Consent.ASSUMED;
+    Consent consent =
+        Tickets.isRollbackId(id) ? Consent.within(POLLS_WITHIN, allowsMisfits) : Consent.ASSUMED;
     CompletableFuture<Published> result =
         builder
             .start(control.history().next(), new Terms(id, target, false, oneWave), consent)
@@ -142,6 +148,11 @@ public final class Rollbacks {
       return CompletableFuture.completedFuture(null);
     }
     String id = Releases.AFTER_HALT + new UUID(random.nextLong(), random.nextLong());
-    return start(id, control.history().live().orElseThrow().number(), /* oneWave= */ true, /* allowsMisfits= */ true, rebuilder);
+    return start(
+        id,
+        control.history().live().orElseThrow().number(),
+        /* oneWave= */ true,
+        /* allowsMisfits= */ true,
+        rebuilder);
   }
 }

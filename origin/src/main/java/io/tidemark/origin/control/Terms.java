@@ -1,5 +1,6 @@
 package io.tidemark.origin.control;
 
+import io.tidemark.api.publish.FormerReverts;
 import io.tidemark.api.publish.Reverted;
 import io.tidemark.api.write.Copy;
 import io.tidemark.core.Catalog.Transfer;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMillis how old its table was by then, if that was restored or followed
  * @param publisher who sent it, as a writer is named; empty if that is not known
  * @param reverted null unless it is a revert
+ * @param formerReverts null unless it is a copy of a table in which reverts stand
  */
 public record Terms(
     String id,
@@ -28,7 +30,8 @@ public record Terms(
     @Nullable Basis basis,
     long ageMillis,
     String publisher,
-    @Nullable Reverted reverted) {
+    @Nullable Reverted reverted,
+    @Nullable FormerReverts formerReverts) {
   private static final int ONE_WAVE = 1;
   private static final int HAS_BASIS = 2;
   private static final int HAS_AGE = 4;
@@ -40,7 +43,7 @@ public record Terms(
       boolean oneWave,
       @Nullable Basis basis,
       long ageMillis) {
-    this(id, rollbackOf, hold, oneWave, basis, ageMillis, "", null);
+    this(id, rollbackOf, hold, oneWave, basis, ageMillis, "", null, null);
   }
 
   public Terms(String id, long rollbackOf, boolean hold, boolean oneWave, @Nullable Basis basis) {
@@ -66,11 +69,13 @@ public record Terms(
 
   /** A name needs the feature {@code release-5}. */
   public Terms by(String name) {
-    return new Terms(id, rollbackOf, hold, oneWave, basis, ageMillis, name, reverted);
+    return new Terms(
+        id, rollbackOf, hold, oneWave, basis, ageMillis, name, reverted, formerReverts);
   }
 
   Terms with(Basis other) {
-    return new Terms(id, rollbackOf, hold, oneWave, other, ageMillis, publisher, reverted);
+    return new Terms(
+        id, rollbackOf, hold, oneWave, other, ageMillis, publisher, reverted, formerReverts);
   }
 
   void write(FieldWriter out) {
@@ -78,7 +83,8 @@ public record Terms(
     out.message(5, basis, Basis::write)
         .uint(6, ageMillis)
         .string(20, publisher)
-        .message(21, reverted, Reverted::write);
+        .message(21, reverted, Reverted::write)
+        .message(22, formerReverts, FormerReverts::write);
   }
 
   static Terms read(FieldReader in) {
@@ -90,7 +96,8 @@ public record Terms(
         in.optionalMessage(5, Basis::read),
         in.uint(6),
         in.string(20),
-        in.optionalMessage(21, Reverted::read));
+        in.optionalMessage(21, Reverted::read),
+        in.optionalMessage(22, FormerReverts::read));
   }
 
   /** The first format has a boolean for the flags, and so reads the same way. */

@@ -75,7 +75,8 @@ class BasisTest {
             null,
             0,
             "",
-            new Reverted("etl", Set.of(), 4, 9, false, Map.of("a", 3L)));
+            new Reverted("etl", Set.of(), 4, 9, false, Map.of("a", 3L)),
+            null);
     assertThat(Terms.read(FieldReader.of(FieldWriter.toBytes(revert::write)))).isEqualTo(revert);
     var build = new Terms("", 0, false, false);
     VersionHistory history = VersionHistory.EMPTY;

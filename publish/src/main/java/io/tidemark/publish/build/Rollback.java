@@ -96,7 +96,8 @@ public final class Rollback {
     }
     Draft built;
     try {
-      built = withRows(chain, true, order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
+      built =
+          withRows(chain, true, order -> SnapshotDraft.build(crew, order, bases, Set.of(), job));
     } catch (NotAllowedException | UncheckedIOException e) {
       if (!extensible || (e instanceof NotAllowedException own && !own.code().equals("no_room"))) {
         throw e;
@@ -126,7 +127,8 @@ public final class Rollback {
     EncodedRow overfull = found.newlyOverfull();
     if (overfull != null) {
       throw misfit(
-          "the row %s would pass the limit on a row's size".formatted(BytesJson.quote(overfull.key())));
+          "the row %s would pass the limit on a row's size"
+              .formatted(BytesJson.quote(overfull.key())));
     } else if (found.misfit() != null && hasIncrements()) {
       throw misfit(found.misfit());
     }

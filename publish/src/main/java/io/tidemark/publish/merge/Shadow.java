@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Decides, tag by tag, what later versions make of one row that is replayed without void changes.
  *
  * <p>A void change is <em>pending</em> at a version if it follows the tag's last valid overwrite,
- * and was not yet void there or may have been brought back. A version that <em>speaks</em> for a tag gives it the stored value.
- * If a change was pending, that value may owe something to it, so the tag is <em>in doubt</em>
- * until a valid overwrite, or a revert that overrides builds.
+ * and was not yet void there or may have been brought back. A version that <em>speaks</em> for a
+ * tag gives it the stored value. If a change was pending, that value may owe something to it, so
+ * the tag is <em>in doubt</em> until a valid overwrite, or a revert that overrides builds.
  */
 final class Shadow {
   /**
@@ -112,7 +112,9 @@ final class Shadow {
     boolean hear(Version version, boolean changed, boolean edited) {
       // A revert leaves a tag that is in doubt as it is, so a later job may read that value.
       boolean pending =
-          version.step.version() < pendingBelow || suspectedIn.get(version.index) || (doubted && version.step.reverted() == null);
+          version.step.version() < pendingBelow
+              || suspectedIn.get(version.index)
+              || (doubted && version.step.reverted() == null);
       boolean speaks;
       if (version.isOfUnknownOrigin()) {
         pending = everVoid;

@@ -35,7 +35,9 @@ public record Step(
     return basis != null && lacks(basis, logged, false);
   }
 
-  /** Whether it may have a change that an earlier version reverted, for all that the origins know. */
+  /**
+   * Whether it may have a change that an earlier version reverted, for all that the origins know.
+   */
   boolean mayBringBack(Logged logged, long revert) {
     return basis != null
         && version > revert

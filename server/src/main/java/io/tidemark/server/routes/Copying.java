@@ -40,7 +40,7 @@ final class Copying {
    */
   static void checkBuild(
       Rights rights, PublishRequest asked, @Nullable RestorePoint seed, Set<String> sources) {
-    if (asked.followed() != null || asked.ageMs() != null) {
+    if (asked.followed() != null || asked.ageMs() != null || asked.formerReverts() != null) {
       rights.requireAdmin("a copy of another cluster's table, with followed or age_ms,");
     } else if (asked.id().equals(Copy.SEED) || (seed != null && asked.id().equals(seed.id()))) {
       rights.requireAdmin("the id %s, which is for `restore` or `follow`,".formatted(asked.id()));

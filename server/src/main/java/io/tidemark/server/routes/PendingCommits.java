@@ -10,8 +10,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
- * The builds whose commands have taken a ticket for the commit. Such a command may be dead, with its
- * last request still on its way, so a list of versions is final only once that ticket has ended.
+ * The builds whose commands have taken a ticket for the commit. Such a command may be dead, with
+ * its last request still on its way, so a list of versions is final only once that ticket has
+ * ended.
  */
 record PendingCommits(ControlState state, CommandSender proposer, LongSupplier ledgerMillis) {
   /** Outlasts a first ticket, and stays within a caller's usual patience. */

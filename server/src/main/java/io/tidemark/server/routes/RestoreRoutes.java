@@ -5,6 +5,7 @@ import io.tidemark.api.seed.LogCursors;
 import io.tidemark.api.write.Bookmark;
 import io.tidemark.core.Catalog;
 import io.tidemark.core.EpochHistory;
+import io.tidemark.core.Features;
 import io.tidemark.core.Limits;
 import io.tidemark.core.codec.FieldReader;
 import io.tidemark.core.codec.FieldWriter;
@@ -24,6 +25,7 @@ import io.tidemark.origin.ledger.Outcome;
 import io.tidemark.origin.ledger.Proposal;
 import io.tidemark.origin.ledger.RestorePoint;
 import io.tidemark.origin.ledger.StandbyState;
+import io.tidemark.publish.CopiedReverts;
 import io.tidemark.publish.build.BuildSite;
 import io.tidemark.publish.erasure.CleanCursors;
 import java.io.IOException;
@@ -85,7 +87,12 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     } catch (RuntimeException e) {
       throw Errors.explain(e);
     }
-    return Response.streaming(Response.JSON, out -> Json.write(out, answer));
+    // A cluster that takes the rows has this feature too, and so can read the field.
+    CapturedState whole =
+        site.catalog().features().contains(Features.RELEASE_5_1)
+            ? answer.after(CopiedReverts.of(answer.version(), site.versions().history()))
+            : answer;
+    return Response.streaming(Response.JSON, out -> Json.write(out, whole));
   }
 
   /** The cursors with nothing but the bookmarks, which a follower asks for often. */

@@ -56,7 +56,8 @@ public record StatusRoutes(
             observer.table().builds() ? null : observer.table().figures().orElse(null));
     int last = Math.clamp(request.queryLong("last", all.size()), 0, all.size());
     var now = Instant.ofEpochMilli(observer.wallMillis().getAsLong());
-    return Response.json(new VersionList(all.subList(all.size() - last, all.size()), now, committing));
+    return Response.json(
+        new VersionList(all.subList(all.size() - last, all.size()), now, committing));
   }
 
   /** Answers without a majority too, unless asked not to: that is when it is needed most. */

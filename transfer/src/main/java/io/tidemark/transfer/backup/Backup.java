@@ -1,5 +1,7 @@
 package io.tidemark.transfer.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidemark.api.publish.FormerReverts;
 import io.tidemark.core.EpochHistory;
 import io.tidemark.core.TableName;
 import io.tidemark.core.source.Cursors;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param table null in those of earlier releases, which had only the default one
  * @param features those that its cluster had enabled; null before release 0.5.0
  * @param stateHistory see {@link io.tidemark.api.seed.CapturedState#history}
+ * @param reverts see {@link io.tidemark.api.seed.CapturedState#reverts}
  */
 public record Backup(
     int format,
@@ -37,7 +40,8 @@ public record Backup(
     @Nullable Long ageMs,
     @Nullable TableSpec table,
     @Nullable List<String> features,
-    @Nullable EpochHistory stateHistory) {
+    @Nullable EpochHistory stateHistory,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerReverts reverts) {
   static final int OLDEST_FORMAT = 1;
   public static final int FORMAT = 3;
 
@@ -55,7 +59,8 @@ public record Backup(
         ageMs,
         table,
         features,
-        stateHistory);
+        stateHistory,
+        reverts);
   }
 
   public TableSpec spec() {

@@ -281,7 +281,8 @@ public record Restoration(
   /** The list for a seed with no rows, which reflects none of the erasures that stand. */
   private static ErasureList carriedToStart(ErasureList list, UUID log) {
     Cursors none = Cursors.none(0).withSourceless(false);
-    var empty = new Backup(Backup.FORMAT, log, 0, 0, 0, "", "", none, null, null, null, null, null);
+    var empty =
+        new Backup(Backup.FORMAT, log, 0, 0, 0, "", "", none, null, null, null, null, null, null);
     ErasureList all =
         carried(
             list,

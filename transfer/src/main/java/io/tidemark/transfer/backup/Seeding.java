@@ -82,7 +82,8 @@ public final class Seeding {
     List<String> places = table.stream().map(TableFile::placePrefix).toList();
     var request =
         PublishRequest.trusted(
-            id, 0, null, places, backup.rows(), /* oneWave= */ true, backup.ageNowMillis());
+                id, 0, null, places, backup.rows(), /* oneWave= */ true, backup.ageNowMillis())
+            .after(backup.reverts());
     new Upload(
             origins,
             Upload.NO_TIMEOUT,

@@ -30,7 +30,8 @@ final class CommitConsent implements AutoCloseable {
   void give() {
     boolean first = ticket == null;
     close();
-    ticket = Ticket.forCommit(origins, call, first ? FIRST_TERM : call.retryFor().plus(call.patience()));
+    ticket =
+        Ticket.forCommit(origins, call, first ? FIRST_TERM : call.retryFor().plus(call.patience()));
     origins.callAt(builder, ticket.on(call));
   }
 

@@ -38,6 +38,9 @@ The script has 90 hosts of three tables, links of 18 Mbit/s and seven cores for 
 Answers to those in line took up to a third of *each* table's loop, so ten tables could take over three cores. They now share one.
 A leader with 200 in line is also given half a second of silence. Neither was measured at full size here.
 
+A profile of an origin with 200 hosts of ten tables and no relay, from before these changes, had 14% of its samples of Java in rounds of frames and 7% in admission's looks. Vouchers were under 6%.
+So most of the rise goes on the links that it feeds, of which there are at most 1,000 however large the fleet. Encoding alone was 11%, once for each slice in each group of a round. Groups are now made by slice, or spreading them out would have tripled that.
+
 ## What it costs
 
 - For up to 10 s after a crowd arrives, a leader whose link is truly bad stays, and one that freezes is replaced after 500 ms and not 80. A killed one, or a sick disk, is replaced as before.

@@ -3,10 +3,12 @@ package io.tidemark.stream.tree;
 import io.tidemark.core.io.Loop;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Spreads a round of an origin's frames over its interval. Sent at once, a thousand would hold the
@@ -19,6 +21,10 @@ record PacedRound(Loop loop, BooleanSupplier scarce, Consumer<Collection<Child>>
   /** A link that is nearly full takes most of the interval for a round, however few are in it. */
   private static final int SCARCE_GAP_MILLIS = 10;
 
+  /** Each group encodes a frame for each slice that it has. */
+  private static final Comparator<Child> BY_SLICE =
+      Comparator.comparingLong(child -> child.selection.groups().bits());
+
   /** Serves the members of one lane. */
   void serve(Collection<Child> members) {
     Lane lane = members.isEmpty() ? null : members.iterator().next().lane;
@@ -27,7 +33,9 @@ record PacedRound(Loop loop, BooleanSupplier scarce, Consumer<Collection<Child>>
     }
     int turns = Math.max(1, lane.intervalMillis() / SCARCE_GAP_MILLIS);
     int size = scarce.getAsBoolean() ? Math.min(GROUP, Math.ceilDiv(members.size(), turns)) : GROUP;
-    List<List<Child>> groups = members.stream().gather(Gatherers.windowFixed(size)).toList();
+    Stream<Child> inTurn =
+        members.size() > size ? members.stream().sorted(BY_SLICE) : members.stream();
+    List<List<Child>> groups = inTurn.gather(Gatherers.windowFixed(size)).toList();
     Duration gap = Duration.ofMillis(lane.intervalMillis()).dividedBy(groups.size());
     send.accept(groups.getFirst());
     for (int i = 1; i < groups.size(); i++) {

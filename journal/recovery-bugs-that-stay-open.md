@@ -12,4 +12,13 @@ Each was read again for 0.5.1, and no code was tried for these. For each there a
 | A table from a backup of 0.2.0 counts as younger than it is | That backup does not say when its table was built | It could be: `check` could call the age unknown until the next build | That, which needs an unknown age in a version's terms |
 | While the time is held, `remove_tags` leaves an empty row where all tags had expired, and a row that it empties can read as absent | A removal that is sent again, and was first saved while the tag lived, and a new one. Only increments say when they were made | Each removal from such a row would be refused for ten minutes or more after a failover | Let every change carry `made` while the time is held. That changes the hosts' rule for rows, and needs a feature |
 
-The last was found by an independent test of restores, and its script is `expired-row-returns-after-a-restore`.
+What is left to try for the last [was tried since, and made counters wrong](bugs/expired-row-returns-after-a-restore.md).
+
+Four bugs of privacy stay open too. Each has a script.
+
+| Bug | The two runs | Why both cannot be refused | Left to try |
+|---|---|---|---|
+| A restore brings a user back whose erasure nothing has kept: `restore-with-no-trace-of-an-erasure` | A table with a first erasure after the backup, and one with none. All that could tell them apart is lost | It could be, by asking at every restore. The answer would be typed by habit, and [that was rejected](recovery-refuses.md) | Nothing |
+| `check` does not name a table server that was down at a restore: `check-misses-a-server-that-was-down-at-a-restore` | That server, and one whose disk was destroyed, or that belongs to the cluster of which this is a drill | It could be: `check` could name them all until `forget` | Have a backup name its table servers, and the restore hand those names to `check`. That misses a server which joined after the backup |
+| A blocked writer takes another name: `blocked-writer-takes-another-name` | That writer, and a new one with the same certificate or none | That is a freeze, which the operator has | Nothing |
+| A block misses a source that was retired under 0.5.0: `block-misses-a-source-retired-under-050` | A source that was retired from that feed, and one that was in no feed, or in another | A block would stop, and a revert undo, other writers | Nothing |

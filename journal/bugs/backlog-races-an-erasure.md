@@ -17,5 +17,6 @@
 - A followed file's erasure that was refused still counted as its own, and hid someone else's of that key.
 
 **Test:** `RecentErasuresTest`, `OvertakenWritesTest`, `ErasedBacklogTest.aBadRecordLosesItsCopyThoughItsWriteHasNoChange`, and the script `backlog-races-an-erasure`.
+`followed-file-races-an-erasure` has a real follower, three origins and a placed table: 6 of 200 users came back before, and none now. In `backlogs-under-steady-erasures`, 300 writes with bad records were each saved at their first request, beside 6,060 erasures of other keys.
 
 **Cost:** It waits for `release-5-1`. A source's write has a few more bytes in Raft's log, and its keys are hashed only if an erasure has overtaken it.

@@ -11,7 +11,7 @@ Credentials that may not see that table need `--erasures`. The refusal comes bef
 
 **Weighed and left.** The command could fetch the live table's list itself. A restore's id names its list, so an interrupted one could then not be run again after a further erasure.
 
-**Test.** `RecoveryRefusalsTest.aCopyBesideTheLiveTableNeedsItsErasures` and the two after it, and the script `restore-as-ignores-the-live-tables-erasure`.
+**Test.** `RecoveryRefusalsTest.aCopyBesideTheLiveTableNeedsItsErasures` and the two after it, and the scripts `restore-as-ignores-the-live-tables-erasure` and `restore-as-by-one-tables-admin`.
 
 **Cost.** A list that is older than the live table's last erasure is refused, even by a second. `--forget-erasures` passes it, and still uses it.
 A drop by an earlier release has noted nothing. Nor is an erasure noted that is saved in the milliseconds for which the drop is on its way.

@@ -137,7 +137,7 @@ class Site:
         found = re.search(rf"publish done: version {version} .*; (.*)", (self.work / "origin.log").read_text())
         steps = {step: int(ms) / 1000 for step, ms in re.findall(r"(\w[\w ]+) (\d+) ms", found[1] if found else "")}
         upload, copy = steps.pop("uploading", 0) + steps.pop("starting", 0), steps.pop("copying it to a majority", 0)
-        load = steps.pop("loading it at the leader", 0)
+        load = steps.pop("loading it at this origin", 0) + steps.pop("loading it at the leader", 0)
         return f" (upload {upload:.1f}, build {sum(steps.values()):.1f}, copy {copy:.1f}, load {load:.1f})" * bool(
             found
         )

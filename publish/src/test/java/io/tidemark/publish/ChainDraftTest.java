@@ -16,6 +16,7 @@ import io.tidemark.core.version.VersionChain;
 import io.tidemark.origin.control.Consent;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.Published;
+import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.publish.export.Export;
 import io.tidemark.publish.log.Stamp;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a build is stored as a delta, and what stands between that delta and its commit. */
 class ChainDraftTest {
@@ -89,6 +91,22 @@ class ChainDraftTest {
   void aDeltaThatLosesItsEntriesIsNotCommitted() {
     origin.chunks.tamper = rows -> new RowChunk(rows.firstShard(), rows.endShard(), new byte[0]);
     assertThatThrownBy(() -> change(1)).hasMessageContaining("does not lead to the build's rows");
+    assertThat(origin.history().all()).hasSize(1);
+  }
+
+  @ParameterizedTest(name = "as a delta: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBuildThatItsOwnOriginCannotLoadIsOfferedToNoOther(boolean delta) {
+    origin.shipments.clear();
+    origin.whileOnTrial =
+        () -> {
+          assertThat(origin.shipments)
+              .isNotEmpty()
+              .noneMatch(name -> new Shipment(name).mayBeLoadedBy("another"));
+          throw new IllegalStateException("stopped");
+        };
+    assertThatThrownBy(() -> change(delta ? 1 : 1_000)).hasMessage("stopped");
+    assertThat(origin.shipments).isEmpty();
     assertThat(origin.history().all()).hasSize(1);
   }
 

@@ -78,6 +78,9 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
   /** Runs between a delta's build and its witness. */
   Runnable whileStaging = () -> {};
 
+  /** Runs as a build's own origin loads it. */
+  Runnable whileOnTrial = () -> {};
+
   final Set<String> shipments = ConcurrentHashMap.newKeySet();
 
   /** Those of the latest commit, which a real ledger would have judged. */
@@ -449,6 +452,17 @@ final class TestOrigin implements Versions, ErasureLedger, AutoCloseable {
       holds.add(
           new Hold(shipment.name(), Hold.Kind.REPLICATION, log.head(), 0, null, manifests, 0, 0));
     }
+    return completedFuture(null);
+  }
+
+  @Override
+  public Shipment onTrialHere(Shipment shipment) {
+    return shipment.triedBy("this");
+  }
+
+  @Override
+  public CompletableFuture<?> tried(long number, Catalog.Transfer link) {
+    whileOnTrial.run();
     return completedFuture(null);
   }
 

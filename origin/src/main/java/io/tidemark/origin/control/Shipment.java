@@ -13,6 +13,25 @@ public record Shipment(String name) {
 
   private static final String ROLLBACK = "rollback-";
   private static final String FLEET = "fleet-";
+  private static final String TRIED = "/tried-by-";
+
+  /** That of a build which all origins store, but only this process of one loads. */
+  public Shipment triedBy(String process) {
+    return new Shipment(name + TRIED + process);
+  }
+
+  public boolean isOnTrial() {
+    return name.contains(TRIED);
+  }
+
+  public boolean mayBeLoadedBy(String process) {
+    return !isOnTrial() || name.endsWith(TRIED + process);
+  }
+
+  /** That of the same build once its trial is over. */
+  public Shipment passed() {
+    return isOnTrial() ? new Shipment(name.substring(0, name.indexOf(TRIED))) : this;
+  }
 
   /** That of a snapshot which relays and subscribers fetch while it is built, too. */
   public Shipment forFleet() {

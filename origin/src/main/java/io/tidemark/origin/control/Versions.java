@@ -156,6 +156,18 @@ public interface Versions extends VersionView {
   CompletableFuture<?> sendAhead(Shipment shipment, List<ChunkId> instalments);
 
   /**
+   * The shipment under which only this process loads a build, so that one which kills it reaches no
+   * other origin's memory. The same one for a placed table, which no origin loads.
+   */
+  Shipment onTrialHere(Shipment shipment);
+
+  /**
+   * Completes once this origin has loaded a version that was replicated on trial, or is not to load
+   * it before its commit. A caller that gives up cancels it.
+   */
+  CompletableFuture<?> tried(long number, Transfer link);
+
+  /**
    * Completes once a replicated version, built at this position, can commit without holding up
    * writes. The first one is live at once, and increments wait until the leader has it in memory.
    */

@@ -174,6 +174,10 @@ public final class Member implements Peers.Local {
     return keeper.intact();
   }
 
+  String process() {
+    return keeper.process();
+  }
+
   LostTables lost() {
     return lost;
   }

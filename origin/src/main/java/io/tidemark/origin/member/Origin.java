@@ -244,7 +244,8 @@ public final class Origin {
             member.lost(),
             new ErasureTimes(settings.control.logRetention()),
             consensus::wallMillis,
-            loops.control);
+            loops.control,
+            member.process());
     var room =
         new CutRoom(disk.folder("chunks"), settings.consensus.reserveBytes(), peers::cutBytes);
     var onServers = new PlacedSnapshots(placedRows, bulk, tableChunks()::cursorsFor, loops.control);

@@ -44,6 +44,7 @@ public final class ChunkKeeper {
   private final Bulk chunks;
   private volatile Groups held;
   private final String owner;
+  private final String process;
   private final Runnable onProgress;
   private final SnapshotPrefetch prefetch;
   private final Map<ChunkId, Download> fetching = new HashMap<>();
@@ -61,6 +62,7 @@ public final class ChunkKeeper {
   public ChunkKeeper(Env env, Bulk chunks, Groups held, String owner, Runnable onProgress) {
     this.held = held;
     this.owner = owner;
+    process = Long.toHexString(env.clock().nanos());
     this.onProgress = onProgress;
     this.env = env;
     this.chunks = chunks;
@@ -175,15 +177,21 @@ public final class ChunkKeeper {
 
   /**
    * The builds that these holds carry to a majority, as far as their manifests have come. The last
-   * is the one whose builder was heard from last.
+   * is the one whose builder was heard from last. Those on trial in another process are left out.
    */
   public List<Version> arriving(Holds holds) {
     return holds.all().stream()
         .filter(hold -> hold.kind() == Hold.Kind.REPLICATION && !hold.manifests().isEmpty())
         .filter(hold -> !Shipment.of(hold).isRollback())
+        .filter(hold -> Shipment.of(hold).mayBeLoadedBy(process))
         .sorted(Comparator.comparingLong(Hold::expiresMillis))
         .flatMap(hold -> carriedBy(hold).stream())
         .toList();
+  }
+
+  /** Its name for {@link Shipment#triedBy}: the nanosecond at which it started. */
+  public String process() {
+    return process;
   }
 
   private Optional<Version> carriedBy(Hold hold) {

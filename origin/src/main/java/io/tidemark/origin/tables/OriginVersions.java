@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Versions} on a real origin.
  *
  * @param wallMillis the log's clock
+ * @param process see {@link ChunkKeeper#process}
  */
 public record OriginVersions(
     ControlState state,
@@ -63,7 +64,8 @@ public record OriginVersions(
     LostTables lost,
     ErasureTimes erasureTimes,
     LongSupplier wallMillis,
-    Env env)
+    Env env,
+    String process)
     implements Versions {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration REPLICATION_LIFETIME = Duration.ofMinutes(10);
@@ -327,8 +329,7 @@ public record OriginVersions(
   public CompletableFuture<Staged> staged(long number, Transfer delta) {
     var confirmation =
         new DigestAgreement<Staged>(digest -> confirm(digest, Peers.Quorum.MAJORITY), env, _ -> {});
-    long start = nanos();
-    var renewAt = new AtomicLong(start + FIRST_TURN.toNanos());
+    Runnable keepTurn = turnOf(delta);
     CompletableFuture<Staged> result =
         poll(
             "a majority of the origins to stage version " + number,
@@ -336,17 +337,7 @@ public record OriginVersions(
               if (history().next() != number) {
                 throw moved("version %d was published meanwhile".formatted(number));
               }
-              Hold own =
-                  holds().stream()
-                      .filter(hold -> carries(hold, delta))
-                      .findAny()
-                      .orElseThrow(() ->
-                          moved("version %d was stored afresh meanwhile".formatted(delta.base())));
-              if (nanos() >= renewAt.get()) {
-                renewAt.set(nanos() + Math.min(2 * (nanos() - start), FIRST_LOAD.toNanos()));
-                var _ = proposer.propose(carrying(own.name(), own.manifests(), delta.base()));
-              }
-              requireWhole(delta.base());
+              keepTurn.run();
               return confirmation.attempt(
                   () -> tables.staged(number, delta), staged -> Optional.of(staged.next()));
             });
@@ -354,10 +345,55 @@ public record OriginVersions(
     return result;
   }
 
-  private static boolean carries(Hold hold, Transfer delta) {
-    return hold.manifests().contains(delta.manifest())
-        && hold.chain() != null
-        && hold.chain().canTake(delta);
+  @Override
+  public Shipment onTrialHere(Shipment shipment) {
+    return tables.held().isAll() ? shipment.triedBy(process) : shipment;
+  }
+
+  @Override
+  public CompletableFuture<?> tried(long number, Transfer link) {
+    Runnable keepTurn = turnOf(link);
+    return poll(
+        "this origin to load version " + number,
+        () -> {
+          boolean over =
+              tables.hasStaged(link.manifest())
+                  || history().next() != number
+                  || !state.control().releases().queued().isEmpty()
+                  // It may be waiting beside a table that never loads, and be the remedy for that.
+                  || history().inService().stream().anyMatch(each -> hasLostChain(each.number()));
+          if (!over) {
+            keepTurn.run();
+          }
+          return completedFuture(Optional.of(number).filter(_ -> over));
+        });
+  }
+
+  /** Is run while a build waits to be staged. Renews its hold, and throws if it never will be. */
+  private Runnable turnOf(Transfer link) {
+    long start = nanos();
+    var renewAt = new AtomicLong(start + FIRST_TURN.toNanos());
+    return () -> {
+      Hold own =
+          holds().stream()
+              .filter(hold -> carries(hold, link))
+              .findAny()
+              .orElseThrow(() ->
+                  moved(
+                      link.base() == 0
+                          ? "the new snapshot was let go"
+                          : "version %d was stored afresh meanwhile".formatted(link.base())));
+      if (nanos() >= renewAt.get()) {
+        renewAt.set(nanos() + Math.min(2 * (nanos() - start), FIRST_LOAD.toNanos()));
+        var _ = proposer.propose(carrying(own.name(), own.manifests(), link.base()));
+      }
+      requireWhole(link.base());
+    };
+  }
+
+  private static boolean carries(Hold hold, Transfer link) {
+    return hold.manifests().contains(link.manifest())
+        && (link.base() == 0 || (hold.chain() != null && hold.chain().canTake(link)));
   }
 
   @Override

@@ -29,6 +29,7 @@ import io.tidemark.origin.control.CommandSender;
 import io.tidemark.origin.control.ControlState;
 import io.tidemark.origin.control.Hold;
 import io.tidemark.origin.control.NewVersion;
+import io.tidemark.origin.control.Shipment;
 import io.tidemark.origin.control.Terms;
 import io.tidemark.origin.fleet.OriginHealth;
 import io.tidemark.origin.fleet.Peers;
@@ -168,6 +169,44 @@ class OriginTablesTest {
     OriginVersions versions = versions();
     assertThat(sim.await(versions.staged(2, delta), Duration.ofSeconds(10)).next().version())
         .isEqualTo(2);
+  }
+
+  @Test
+  void aBuildOnTrialInAnotherProcessIsStoredButNotLoadedUntilItHasPassed() throws IOException {
+    goLive(build("monday"));
+    Shipment trial = new Shipment("copy").triedBy("another");
+    ChunkId id = build("tuesday", trial).snapshot().manifest();
+    sim.runFor(SOON);
+    assertThat(keeper.stored()).contains(id);
+    assertThat(tables.hasLoaded(2)).isFalse();
+
+    apply(carrying(trial.passed().name(), id));
+    sim.runUntil(() -> tables.hasStaged(id), SOON);
+  }
+
+  @Test
+  void aTrialEndsOnceItsBuilderHasLoadedItThoughALaterBuilderHasDied() throws IOException {
+    goLive(build("monday"));
+    Transfer own = build("tuesday", versions().onTrialHere(new Shipment("copy"))).snapshot();
+    build("a dead origin's");
+
+    var tried = versions().tried(2, own);
+    sim.runFor(SOON);
+    assertThat(tried).isNotDone();
+    sim.await(tried, Duration.ofSeconds(10));
+    assertThat(tables.hasStaged(own.manifest())).isTrue();
+  }
+
+  @Test
+  void aTrialDoesNotWaitForABuildThatLostItsNumberOrJoinsAQueue() throws IOException {
+    goLive(build("monday"));
+    Transfer late = build("late", versions().onTrialHere(new Shipment("late"))).snapshot();
+    commit(build("tuesday"), 0);
+    assertThat(versions().tried(2, late)).isCompleted();
+
+    commit(build("wednesday"), 0);
+    Transfer last = build("last", versions().onTrialHere(new Shipment("last"))).snapshot();
+    assertThat(versions().tried(4, last)).isCompleted();
   }
 
   @Test
@@ -370,6 +409,15 @@ class OriginTablesTest {
 
   /** Starts the next version on its way to a majority. One row in ten tells the night. */
   private Built build(String night) throws IOException {
+    return build(night, null);
+  }
+
+  private static Command carrying(String name, ChunkId id) {
+    return new Command.TakeHold(
+        name, Hold.Kind.REPLICATION, Hold.HEAD, Hold.NO_VERSION, List.of(id), 600_000);
+  }
+
+  private Built build(String night, Shipment shipment) throws IOException {
     long number = state.control().history().next();
     var rows = new TreeMap<String, Map<String, String>>();
     for (int row = 0; row < ROWS; row++) {
@@ -381,14 +429,7 @@ class OriginTablesTest {
     try (var writer = bulk.write()) {
       var manifest = new Manifest(table, List.of(writer.add(chunk)));
       ChunkId id = writer.finish(manifest);
-      apply(
-          new Command.TakeHold(
-              id.toString(),
-              Hold.Kind.REPLICATION,
-              Hold.HEAD,
-              Hold.NO_VERSION,
-              List.of(id),
-              600_000));
+      apply(carrying(shipment == null ? id.toString() : shipment.name(), id));
       builds.add(new Built(number, new Transfer(id, 0, head.position(), manifest.bytes()), rows));
     }
     return builds.getLast();
@@ -491,7 +532,16 @@ class OriginTablesTest {
               }
             });
     return new OriginVersions(
-        state, proposer, tables, bulk, peers, new LostTables(), null, () -> 0, env);
+        state,
+        proposer,
+        tables,
+        bulk,
+        peers,
+        new LostTables(),
+        null,
+        () -> 0,
+        env,
+        keeper.process());
   }
 
   private Map<String, Long> rowsByVersion() {

@@ -135,7 +135,7 @@ final class ChainDraft implements Draft {
 
   @Override
   public Published commit(Terms terms, @Nullable Premises premises) throws IOException {
-    try (var committer = new Committer(site, job)) {
+    try (var committer = Committer.ofBuild(site, job)) {
       Cursors cursors = committer.cursorsAfter(terms, premises);
       var transfers = new ArrayList<Transfer>();
       for (Delta delta : deltas) {

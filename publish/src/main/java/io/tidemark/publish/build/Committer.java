@@ -38,6 +38,13 @@ final class Committer implements AutoCloseable {
     versions = site.versions();
   }
 
+  /** For new rows, which no other origin loads before this one has. */
+  static Committer ofBuild(BuildSite site, Job job) {
+    var committer = new Committer(site, job);
+    committer.shipment = committer.versions.onTrialHere(committer.shipment);
+    return committer;
+  }
+
   /**
    * Has the other origins copy part of a snapshot while the rest is built. The build never waits
    * for this, and a failure costs only the head start.
@@ -68,12 +75,42 @@ final class Committer implements AutoCloseable {
         .withBuilt(site.sources().builtMillis(agesWith) - terms.ageMillis());
   }
 
-  /** Returns once a majority has the version's whole chain, and its deltas. */
+  /** Returns once a majority has the version's whole chain, and its deltas, and may load it. */
   void replicate(NewVersion version) {
     job.report("copying it to a majority", 0);
     job.awaitTable(
         told.thenCompose(_ -> versions.replicate(shipment, version)), version.rowBytes());
     stranded = true;
+    if (shipment.isOnTrial()) {
+      // A rollback's rows have been loaded before, and it must not wait.
+      if (version.terms().rollbackOf() == 0) {
+        awaitTrial(version);
+      }
+      passOn(version);
+    }
+  }
+
+  private void awaitTrial(NewVersion version) {
+    job.report("loading it at this origin", 0);
+    var tried = versions.tried(version.number(), version.link());
+    try {
+      job.awaitTable(tried, version.rowBytes());
+    } finally {
+      tried.cancel(false);
+    }
+  }
+
+  /** The new hold comes first, so that this origin keeps what it has loaded. */
+  private void passOn(NewVersion version) {
+    String trial = shipment.name();
+    shipment = shipment.passed();
+    CompletableFuture<?> released;
+    try {
+      job.await(versions.replicate(shipment, version));
+    } finally {
+      released = versions.release(trial);
+    }
+    job.await(released);
   }
 
   /** Has the origins drop a replicated version that must not be committed. */

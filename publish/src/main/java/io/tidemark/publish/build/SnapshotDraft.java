@@ -59,7 +59,7 @@ final class SnapshotDraft implements Draft {
     this.crew = crew;
     this.job = job;
     pieces = new Pieces(crew, job);
-    committer = new Committer(crew.site(), job);
+    committer = Committer.ofBuild(crew.site(), job);
   }
 
   private void write(Order order, List<Order.Base> bases, Set<Long> hopeless, long position) {

@@ -29,7 +29,8 @@ def scenario():
         RELEASE["now"] = TM
         site.o.start().wait()
     plain = site.revert("segments-0", since)
-    told = plain.returncode or site.row("u1")["consent"] == "yes"
+    # Release 0.5.0 names the row, but exits with 0.
+    told = plain.returncode or (CONTROL and "NOT MENDED" in plain.said) or site.row("u1")["consent"] == "yes"
     over = site.revert("segments-0", since, "--over-builds")
     got = site.row("u1")["consent"]
     return (

@@ -126,9 +126,8 @@ public record RestoreRoutes(Consensus member, BuildSite site, boolean awaitsRest
     Limits.checkId(id);
     JsonNode body = Json.mapper().readValue(request.bytes(REQUEST_BYTES), JsonNode.class);
     if (body instanceof ObjectNode fields) {
-      fields.remove(
-          List.of(
-              "version", "age_ms", "history")); // The answer of /v1/cursors may be sent as it is.
+      // The answer of /v1/cursors may be sent as it is.
+      fields.remove(List.of("version", "age_ms", "history", "reverts"));
     }
     LogCursors part = Json.mapper().treeToValue(body, LogCursors.class);
     if (id.isEmpty() || part == null || part.logId() == null || part.cursors() == null) {

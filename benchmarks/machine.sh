@@ -8,7 +8,9 @@
 # DRIVER   the driver's host
 # HOST, REGION, ZONE, WORK, RESULTS   this machine, and two new folders on it
 # ROWS     the table's size
-# FAULTS   words such as relay-3:kill:2:5, for 5 s after it hears of version 2; a name may be `leader`
+# FAULTS   words such as relay-3:kill:2:5, for 5 s after it hears of version 2; a name may be `leader` or `busiest`
+# RELAYS   for `busiest`: every relay's URL, between commas
+# FIRST_PORT   relays and subscribers take the ports above it; 8000 by default
 # ORIGIN_FLAGS, RELAY_FLAGS, SUBSCRIBER_FLAGS   passed on
 set -euo pipefail
 bin=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../bin
@@ -25,9 +27,10 @@ serve() {
   local fault=() word victim kind version delay
   for word in ${FAULTS:-}; do
     IFS=: read -r victim kind version delay <<<"$word"
-    if [[ $victim == "$1" || $victim/$role == leader/origin ]]; then
+    if [[ $victim == "$1" || $victim/$role == leader/origin || $victim/$role == busiest/relay ]]; then
       fault=(--fault "$kind" --fault-version "$version" --fault-at "$delay")
       [[ $victim != leader ]] || fault+=(--if-leader)
+      [[ $victim != busiest ]] || fault+=(--if-busiest-of "${RELAYS:?}")
     fi
   done
   "$bin/tidemark" "$role" --name "$1" --dir "$WORK/$1" "${place[@]}" --http "0.0.0.0:$2" "${@:3}" &>>"$RESULTS/$1.log" &
@@ -38,7 +41,7 @@ serve() {
 place=(--zone "$ZONE" --advertise "$HOST" --credentials "$PKI/$role" ${REGION:+--region "$REGION"})
 flags_name=${role^^}_FLAGS
 read -ra flags <<<"${!flags_name:-}"
-port=8000
+port=${FIRST_PORT:-8000}
 case $role in
   origin)
     members=$(for peer in "${peers[@]}"; do echo "$peer=$peer:7400"; done | paste -sd,)

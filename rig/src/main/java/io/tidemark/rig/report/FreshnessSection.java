@@ -4,6 +4,7 @@ import io.tidemark.rig.check.Evidence;
 import io.tidemark.rig.check.Freshness;
 import io.tidemark.rig.check.Freshness.Window;
 import io.tidemark.rig.history.Event.Read;
+import io.tidemark.rig.history.Event.Switched;
 import io.tidemark.rig.history.History;
 import io.tidemark.rig.history.Outage;
 import java.io.PrintStream;
@@ -39,6 +40,7 @@ final class FreshnessSection {
         "change, to one host", Freshness.sampledWaitsMicros(history, evidence.model().log()), out);
     printSingle(
         "read", history.all(Read.class).stream().mapToLong(Read::tookMicros).toArray(), out);
+    printSingle("read within a second of its host's switch", readsAtSwitches(history), out);
     if (!windows.isEmpty()) {
       figures.put("fresh99_ms", millis(windows.values(), Window::p99Micros, 1));
       figures.put("fresh100_ms", millis(windows.values(), Window::p100Micros, 1));
@@ -57,6 +59,19 @@ final class FreshnessSection {
       chart.add("99%", (double) window.second(), window.p99Micros() / 1e3);
     }
     return chart;
+  }
+
+  /** How long they took. A host's first version is no switch. */
+  static long[] readsAtSwitches(History history) {
+    return history.subscribers().stream()
+        .flatMap(host ->
+            host.all(Switched.class).stream()
+                .skip(1)
+                .flatMap(switched ->
+                    host.all(Read.class).stream()
+                        .filter(read -> Math.abs(read.micros() - switched.micros()) <= 1_000_000)))
+        .mapToLong(Read::tookMicros)
+        .toArray();
   }
 
   private static void printSingle(String what, long[] micros, PrintStream out) {

@@ -1,5 +1,6 @@
 package io.tidemark.rig.roles;
 
+import io.tidemark.formats.Json;
 import io.tidemark.net.tls.Credentials;
 import io.tidemark.rig.cluster.Commands;
 import io.tidemark.rig.history.Event;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
 
 /** Runs beside an origin or a relay on its machine. */
 @Command(
@@ -79,12 +81,19 @@ public final class MonitorCommand implements Callable<Integer> {
   @Option(names = "--if-leader", description = "Inject the fault only if the node then leads.")
   private boolean ifLeader;
 
+  @Option(
+      names = "--if-busiest-of",
+      split = ",",
+      paramLabel = "URL",
+      description = "Inject the fault only if none of these relays then has more children.")
+  private List<String> rivals = List.of();
+
   @Override
   public Integer call() throws IOException {
     if (fault == Signal.HANG_DISK) {
       requireOwnFileSystem();
     }
-    try (var api = new NodeApi(url, credentials == null ? null : Credentials.load(credentials));
+    try (var api = connect(url);
         Recorder recorder = trace.open(role)) {
       Signal signal = fault;
       if (signal != null) {
@@ -93,6 +102,25 @@ public final class MonitorCommand implements Callable<Integer> {
       new Monitor(pid, dir, api, recorder).run(trace.usageEvery);
     }
     return 0;
+  }
+
+  private NodeApi connect(String to) throws IOException {
+    return new NodeApi(to, credentials == null ? null : Credentials.load(credentials));
+  }
+
+  /** Of relays with equally many children, the first in the list is the busiest. */
+  private boolean isBusiest() throws IOException {
+    JsonNode busiest = Json.mapper().createObjectNode();
+    for (String rival : rivals) {
+      try (var api = connect(rival)) {
+        JsonNode status = api.status();
+        if (status.path("children").asLong(0) > busiest.path("children").asLong(0)) {
+          busiest = status;
+        }
+      }
+    }
+    System.out.println("the busiest relay: " + busiest);
+    return busiest.path("name").asString("").equals(trace.name);
   }
 
   private void requireOwnFileSystem() throws IOException {
@@ -113,6 +141,13 @@ public final class MonitorCommand implements Callable<Integer> {
     if (faultVersion > 0) {
       Waits.until(Duration.ofDays(1), () -> api.knows(faultVersion));
       from = Instant.now();
+    }
+    try {
+      if (!rivals.isEmpty() && !isBusiest()) {
+        return;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     // Leadership is read a moment early, or the monitor of the successor might strike as well.
     Waits.sleep(Duration.between(Instant.now(), from.plusSeconds(faultAt - 1)));

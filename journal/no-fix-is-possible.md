@@ -21,6 +21,18 @@ Each stays in the known issues or the assumptions. A second reader accepted most
 - **The other:** it reached one disk, and all died before that leader could notice. The writer's retry is answered after the outage, and the row has expired.
 - **Why not refuse both:** in the first run a retry must be told that the write is saved. The write's time does lie between its first sending and its answer.
 
+A second attempt asked whether the origins could tell the two apart if they stored more.
+
+| Idea | Why it fails |
+|---|---|
+| Drop an entry that only one of three disks has | In the first run too only one has it |
+| The leader syncs a note of each commit before it serves it, and drops what has no note and one copy | It costs every write a second sync, and only moves the window. The power can fail just after that note, or just after one host was sent the change. The disks are the same in both, and none is old |
+| Date it in a second entry | That entry then has the same two runs |
+| Save the retry anew if its tags have expired | A host has seen the tag live and expire, and sees it live again. An increment in the same write counts twice |
+| Answer the retry with an error | The caller sends a saved write again under a new number |
+
+A caller that needs the tag to outlive its answer can give `expires`, and compare that with its clock.
+
 ## A lone origin whose clock is ahead at its start
 
 - **One run:** it was down for a day. Tags with a day's `ttl` must be gone.

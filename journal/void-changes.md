@@ -33,4 +33,4 @@ Naming every tag that such a job changed in a row with a pending change was weig
 
 ## The test
 
-`RevertStoriesTest` plays writers, overlapping jobs, merges, rollbacks and reverts, and compares each tag with the same story told without the reverted changes. Its definition of the right table was ported from a model that preceded this code. It has no deadlines, failovers or moved tables.
+`RevertStoriesTest` plays writers, overlapping jobs, merges, rollbacks and reverts, and compares each tag with the same story told without the reverted changes. Its definition of the right table was ported from a model that preceded this code. It has no deadlines, failovers or moved tables. `ExpiringRevertsTest` does the same for deadlines, with writers and nightly jobs only.

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Other versions are published between a nightly job's cut and its publish. */
@@ -422,15 +423,17 @@ class LineageTest {
         .hasMessageContainingAll("the row \"u1\"", "version 2");
   }
 
-  @ParameterizedTest(name = "the first night gives the row: {0}")
-  @ValueSource(booleans = {false, true})
-  void butNotIfTheEditsHaveItWhole(boolean gives) throws IOException {
+  @ParameterizedTest(name = "the first night gives the row: {0}; no write follows it: {1}")
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void butNotIfTheEditsHaveItWhole(boolean gives, boolean idle) throws IOException {
     var request = TestOrigin.request(new Stamp(origin.log.head(), feed()), Set.of());
     Model nightly = idleHourly();
     nightly.rows().keySet().removeIf(key -> !gives && key.equals("u1"));
     nightly.rows().values().forEach(row -> row.put("v", "" + random.nextLong()));
     origin.publish(nightly, request);
-    count();
+    if (!idle) {
+      count();
+    }
     origin.lost = origin.history().get(2).orElseThrow().chain().snapshot().manifest()::equals;
     nightly.rows().remove("u1");
     origin.publish(nightly, request);

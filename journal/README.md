@@ -123,6 +123,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [One verdict on a version](version-verdict.md) | The catalog states each version's state, and one pure function says whether a host may serve it |
 | [One staging mechanism](replica.md) | First load, restart, refresh, reload and repair share one path, on origins too |
 | [Loading](loading.md) | Workers unpack and hash, and the stream's thread places rows in slices |
+| [What a load costs a host](cost-of-a-load.md) | Its processor by thread, four small savings, a budget that sees idle cores, and the flags that did not help |
 | [Restarts and the cap](subscriber-recovery.md) | A note on disk keeps a restart from serving an earlier version, and it reads its old log before it takes a new one. A table at its cap recovers from a smaller snapshot |
 | [Who gets the processor](scheduling.md) | One budget for a subscriber's background work, nice 10 for a server's, and short turns for the stream. The rests are gone |
 | [A rollback is a switch](rollback-switch.md) | The version before stays staged for an hour. Keeping only its replaced rows lost |

@@ -8,3 +8,4 @@
 - **Test:** `StoppedCommandsTest.aWordThatIsOnItsWay…` and `aListThatCannotWait…`, and the script `killed-publish-goes-live-afterwards`.
 - **Cost:** `GET /v1/versions` waits for a commit, unless it has `last`.
 - **Not done:** The build can still commit in the seconds after the kill, for which [no fix is possible](../no-fix-is-possible.md). A `publish` of 0.5.0 marks no ticket.
+- **Second reading:** The argument holds. The origin has received the same bytes whether the command lives or was killed behind its request, and to refuse both is never to commit. It covers only the time that a ticket is open. The script now holds because `versions` outwaits the ticket, so it no longer shows the part that is open.

@@ -4,3 +4,5 @@
 |---|---|---|
 | `StandInStoriesTest.allHaveAdoptedItWithinAMinuteOnOtherSeeds` | It is no longer expected to fail | Its seeds, load and limit are the same. It began to pass with [the new admission](../shedding-before-sickness.md), and we did not find out which part did that |
 | `found/stress/strain.py` | Its machines have addresses of another private range | Nothing else differs |
+
+A second reader compared the diffs, and finds neither looser. But the story ran out of time in the next full run of the tests, so its passing did not show that its bug was fixed.

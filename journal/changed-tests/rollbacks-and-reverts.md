@@ -3,7 +3,7 @@
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `MisfitIncrementsTest`, for `abc` | The rollback must first be refused and change nothing, and then runs with `--allow-misfits` | It requires the same values afterwards |
-| `late_rollback.py` | Its rollback has that flag | It makes misfits on purpose, and compares the same table |
+| `late_rollback.py` | Its rollback must be refused too, and then has that flag | It makes misfits on purpose, and compares the same table |
 | `RollbackOfBuildsTest.itUndoesARevertOnlyIfAsked…` | Runs the advice as it is, and no longer adds `--wait` | Stricter |
 | The control of `revert-of-050-that-a-build-undid-cannot-be-repeated` | Takes `NOT MENDED` with exit code 0 | It runs only release 0.5.0, which exits so, and had never held. The run with the upgrade is unchanged |
 | `RevertStoriesTest` | Makes its `Publisher` once, at the start | Each new one emptied the scratch folder under the table servers, which failed one story of 150. No story or assertion changed |

@@ -50,6 +50,8 @@ def scenario():
     restart()
     if servers:
         c.cli("table", "place", "default")
+    if "--allow-misfits" not in (said := c.cli("rollback", ok=False).said):
+        return False, f"expected the rollback to be refused for its misfits, got {said}"
     c.cli("rollback", "--allow-misfits", "--wait")
 
     def wrong(host):

@@ -22,3 +22,12 @@ Four bugs of privacy stay open too. Each has a script.
 | `check` does not name a table server that was down at a restore: `check-misses-a-server-that-was-down-at-a-restore` | That server, and one whose disk was destroyed, or that belongs to the cluster of which this is a drill | It could be: `check` could name them all until `forget` | Have a backup name its table servers, and the restore hand those names to `check`. That misses a server which joined after the backup |
 | A blocked writer takes another name: `blocked-writer-takes-another-name` | That writer, and a new one with the same certificate or none | That is a freeze, which the operator has | Nothing |
 | A block misses a source that was retired under 0.5.0: `block-misses-a-source-retired-under-050` | A source that was retired from that feed, and one that was in no feed, or in another | A block would stop, and a revert undo, other writers | Nothing |
+
+## A second reading of the four
+
+| Bug | Verdict |
+|---|---|
+| An erasure that nothing has kept | The runs look alike, but both could be refused, as the row says. It is a choice, and no proof |
+| A table server that was down at a restore | **No proof.** To name them all costs only a `forget`, and the fix that is left to try covers every server that the backup knew |
+| A blocked writer takes another name | Holds where writers share a certificate or have none. To refuse every new name during a block would stop right writers, and the blocked one could still take a name that is known |
+| A source that was retired under 0.5.0 | **Not shown.** The runs look alike, but the row weighs only acting on both. `block` and `revert` could name the retired sources whose feed is unknown, and exit with 1. That is left to try |

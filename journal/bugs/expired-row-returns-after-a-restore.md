@@ -30,3 +30,5 @@ These were weighed on paper:
 **Left to try.** Such a state: a mark in the row that it was emptied. It changes rows, their digests and the readers in other languages, and needs a feature.
 
 **Test.** `expired-row-returns-after-a-restore` is expected to fail.
+
+**A second reading.** This is a real attempt that failed, and no proof. The two runs need different answers only while a row has no mark, and the page itself names that fix. The figures were not reproduced.

@@ -18,6 +18,7 @@ import tempfile
 import time
 import urllib.request
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -35,17 +36,18 @@ class Fleet:
     def __init__(self, work: Path) -> None:
         self.work, self.driver = work, work / "pki/driver"
         self.processes: dict[str, subprocess.Popen[str]] = {}
+        self.checkout = Path.cwd()
         self.meters: dict[str, Meter] = {}
 
     def start(self, role: str, name: str, zone: int, flags: str) -> None:
-        words = f"bin/tidemark {role} --name {name} --zone z{zone} --dir {self.work / name} {flags}"
+        words = f"{self.checkout}/bin/tidemark {role} --name {name} --zone z{zone} --dir {self.work / name} {flags}"
         words += f" --listen 127.0.0.1:{PORTS[name]} --http 127.0.0.1:{PORTS[name] + 1}"
         words += f" --credentials {self.work}/pki/{role}"
         with (self.work / f"{name}.log").open("w") as log:
             self.processes[name] = subprocess.Popen(words.split(), stdout=log, stderr=log, text=True)
 
-    def java(self, program: str, heap: str, *words: object) -> "subprocess.Popen[str]":
-        source = Path(__file__).with_suffix("") / f"{program}.java"
+    def java(self, program: str, heap: str, *words: object, folder: str = "harder_host") -> "subprocess.Popen[str]":
+        source = Path(__file__).parent / folder / f"{program}.java"
         java = [f"{os.environ['JAVA_HOME']}/bin/java", "@conf/jvm/all", "-XX:+UseZGC", f"-Xmx{heap}"]
         command = [*java, "-cp", "out/rig/lib/*", source, URLS, *words]
         with (self.work / f"{program}.log").open("w") as log:
@@ -54,11 +56,14 @@ class Fleet:
         return started
 
     def status(self, name: str, table: str) -> Any:
+        return self.get(name, f"/v1/status?table={table}")
+
+    def get(self, name: str, target: str) -> Any:
         context = ssl.create_default_context(cafile=self.driver / "ca.crt")
         context.load_cert_chain(self.driver / "tls.crt", self.driver / "tls.key")
         context.check_hostname = False
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(0, context))
-        return json.load(opener.open(f"https://127.0.0.1:{PORTS[name] + 1}/v1/status?table={table}"))
+        return json.load(opener.open(f"https://127.0.0.1:{PORTS[name] + 1}{target}"))
 
     def await_ready(self, name: str) -> None:
         for _ in range(600):
@@ -92,7 +97,7 @@ def line_of(process: "subprocess.Popen[str]") -> str:
     return line
 
 
-def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
+def start_cluster(fleet: Fleet) -> None:
     roles = "origin relay subscriber driver=read+write+admin"
     subprocess.run(
         f"bin/tidemark credentials --shared --out {fleet.work}/pki {roles}".split(),
@@ -107,6 +112,10 @@ def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
     create = f"bin/tidemark table create --no-builds --origin {URLS} --credentials {fleet.driver}"
     for creating in [subprocess.Popen([*create.split(), table], stdout=subprocess.DEVNULL) for table in TABLES]:
         assert creating.wait() == 0
+
+
+def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
+    start_cluster(fleet)
     for zone, name in enumerate(RELAYS):
         fleet.start("relay", name, zone, f"--origin {URLS}")
     for name, sliced in HOSTS.items():
@@ -143,7 +152,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for flag, default in {"--rows": 200_000, "--warm-up": 120, "--seconds": 60, "--crowd": 400}.items():
         parser.add_argument(flag, type=int, default=default)
-    flags = parser.parse_args()
+    run(measure, parser.parse_args())
+
+
+def run(measure: Callable[[Fleet, argparse.Namespace], None], flags: argparse.Namespace) -> None:
     subprocess.run(["bin/rig", "--help"], check=True, stdout=subprocess.DEVNULL)
     with tempfile.TemporaryDirectory() as work:
         fleet = Fleet(Path(work))

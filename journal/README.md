@@ -81,6 +81,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [Ticks across clocks](staleness.md) | The offset between two clocks is bounded on one side, so staleness errs only upwards |
 | [A feed's lag](feed-lag.md) | Feeds prove their lag with a token, and ticks carry it to every read |
 | [The fleet's status](fleet-status.md) | Any origin answers, with upper bounds. Two processes under one name are both counted, and a host's SIGTERM takes its subscriber out of the count |
+| [What a resting fleet costs](cost-of-a-fleet.md) | Reports that say nothing new travel as heartbeats, and an origin passes over the hosts that are steady |
 
 ## Tables on their way
 

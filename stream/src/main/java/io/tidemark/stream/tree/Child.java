@@ -94,7 +94,6 @@ final class Child implements Link.Receiver {
     this.link = link;
     this.owner = owner;
     this.heardNanos = clock.nanos();
-    this.basesMissed = owner.reports().basesMissed();
   }
 
   /** Whether it can take more now. If not, it is served again when it has caught up on reading. */
@@ -179,6 +178,7 @@ final class Child implements Link.Receiver {
             "its credentials are not those of a " + hello.node().role().word() + " of that name");
         ownMillis = hello.intervalMillis();
         selection = hello.selection();
+        basesMissed = owner.reports().basesMissed();
         owner.greet(this, hello);
       }
       case Up.Ping ping -> {

@@ -17,6 +17,8 @@ from pathlib import Path
 from harder_host import FIRST_PORT, ORIGINS, PORTS, TABLES, URLS, Fleet, line_of, run, start_cluster
 from processor import Threads
 
+SOURCES = "src/main/java/io/tidemark/fleetcost"
+
 
 def watch(fleet: Fleet, phase: str, seconds: int) -> list[float]:
     """Each origin's percent of a core."""
@@ -45,7 +47,7 @@ def measure(fleet: Fleet, flags: argparse.Namespace) -> None:
     line_of(fleet.java("Traffic", "1g", fleet.driver, 2000, 10))
     time.sleep(flags.warm_up)
     alone = watch(fleet, "no hosts", flags.seconds)
-    line_of(fleet.java("Reports", "4g", fleet.work / "pki", fleet.work, flags.hosts, *TABLES, folder="fleet_cost"))
+    line_of(fleet.java("Reports", "4g", fleet.work / "pki", fleet.work, flags.hosts, *TABLES, folder=SOURCES))
     time.sleep(flags.warm_up / 2)
     for name in ORIGINS if flags.profile else []:
         record = f"JFR.start settings=profile duration={flags.seconds}s filename={flags.profile}/{name}.jfr"

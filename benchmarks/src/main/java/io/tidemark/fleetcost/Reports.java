@@ -1,3 +1,5 @@
+package io.tidemark.fleetcost;
+
 import io.tidemark.bulk.Bulk;
 import io.tidemark.bulk.BulkSettings;
 import io.tidemark.client.http.HttpDirectory;
@@ -36,16 +38,18 @@ import java.util.stream.Stream;
 /**
  * Reports URLS PKI FOLDER HOSTS TABLE... Does to the origins what so many hosts do at rest. Each
  * has a report a second for each table, which goes through a real relay, and an idle link to an
- * origin. Every number in a report that can move does. Host 0 falls silent once FOLDER has a
- * file named "silence".
+ * origin. Every number in a report that can move does. Host 0 falls silent once FOLDER has a file
+ * named "silence".
  */
-public class Reports {
+public final class Reports {
   private static final int SLOTS_A_SECOND = 20;
 
   /** A transport is made for a few connections, and searches them for each link. */
   private static final int HOSTS_A_TRANSPORT = 100;
 
   private static volatile int firstHost;
+
+  private Reports() {}
 
   private record Receiver(Consumer<String> closed) implements Link.Receiver {
     @Override

@@ -1,0 +1,2 @@
+/** The hosts of {@code benchmarks/fleet_cost.py}, which runs this from its source. */
+package io.tidemark.fleetcost;

@@ -14,3 +14,5 @@ The disk is *crowded* if a write has failed, and one of those writes began with 
 A download that must be on the disk for a drain counts as such a write. No image is then written beside it, or each would push the other out. Nor is a delta that lacked memory tried again: the simulator showed it taking the freed room every 10 s.
 
 Whatever filled the disk, a checkpoint that cannot be replaced goes once an erasure that it lacks is due.
+
+A tester saw such hosts still report a full disk 20 s after their last drain. That is these two failures and their pauses. In two soaks of three hosts with 2.2 C, every host had a new checkpoint and reported nothing about 50 s after the last round. So `check` can warn for a minute after a refresh, and we changed nothing.

@@ -20,3 +20,11 @@ With both, the script held in three runs of three, with 99% fed about 15 to 20 s
 **Test.** `BacklogTest`, `TurnstileTest`, and `TransportTest.socketsThatTakeLongToReadLeaveTasksTheirShareOfTheLoop`, which fails without the longer turns. The script's control, 25 children a second, holds.
 
 **Cost.** The hello has one more byte, and a server one more thread. An idle loop takes about 400 children a second. On a full core a subscriber may go without standbys until the crowd is in, and those that are in get their frames later.
+
+## Still open on a slower core
+
+In 0.5.1 the script failed once on a loaded machine, with 1,842 fed in the worst second, and held once, with all 2,000, minutes later. The relays' core is full either way.
+The failing run differed by its moves: 2,435 from a silent relay to another, against 468, and 1,960 to the origin's line, against 829. Each move takes a child out of the shared frames, so it is then sent uncoded frames of its own.
+
+**Tried and dropped.** We guessed that children move because a relay may state no interval over 400 ms. In the simulator, at four times the cost of a message, 720 children made 302 moves in 4 s, and 289 with a limit of 800 ms.
+Nearly all of those were to a parent that was ahead. That rule is the next place to look.

@@ -6,3 +6,5 @@
 | `found/stress/strain.py` | Its machines have addresses of another private range | Nothing else differs |
 
 A second reader compared the diffs, and finds neither looser. But the story ran out of time in the next full run of the tests, so its passing did not show that its bug was fixed.
+
+So running out of time is again an expected failure, as it was in 0.5.0, and any broken invariant still fails the test. **Unlike then, it may also pass.** Seed 4 ran out of time in that run. On the next commits seeds 2 to 12 passed and a later one did not, so no short range of seeds is sure to show the bug. This last change has had no second reader.

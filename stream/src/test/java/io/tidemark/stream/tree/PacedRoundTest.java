@@ -3,10 +3,13 @@ package io.tidemark.stream.tree;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.Node;
+import io.tidemark.core.Role;
 import io.tidemark.core.Selection;
 import io.tidemark.core.Slice;
 import io.tidemark.core.io.Env;
 import io.tidemark.simkit.Simulation;
+import io.tidemark.stream.StreamSettings;
 import io.tidemark.stream.log.Live;
 import io.tidemark.stream.log.Window;
 import java.util.ArrayList;
@@ -19,10 +22,13 @@ class PacedRoundTest {
   void onAScarceLinkSomeGoEveryTenMillisecondsAndShareAFrame() {
     var sim = new Simulation(1);
     Env env = sim.host("origin").env();
-    var lane = new Lane(env, new Live(new Window(env.clock(), () -> 1)), 100, () -> 0, _ -> {});
+    var live = new Live(new Window(env.clock(), () -> 1));
+    var self = new Node("origin", Role.ORIGIN, "z", "", "");
+    var owner = new Children(env, self, live, () -> true, _ -> {}, StreamSettings.defaults());
+    var lane = new Lane(env, live, 100, () -> 0, _ -> {});
     var members = new ArrayList<Child>();
     for (int i = 0; i < 50; i++) {
-      var child = new Child(env.clock(), null, null);
+      var child = new Child(env.clock(), null, owner);
       child.selection = new Selection(new Slice(i % 10, 10).groups(), false);
       child.lane = lane;
       members.add(child);

@@ -6,4 +6,4 @@
 - **Fix:** Relays are taken out only once some node of their region has been heard for 30 s.
 - **Test:** `RosterTest`.
 - **Cost:** The relays of a region that is wholly dead stay listed until they are forgotten.
-- **Still open:** On overloaded cores a table of 23 MB often crosses twice, even after a cut of 15 s. The origin sends both copies, probably one to each of the two gateways. Having them wait longer for each other did not help.
+- **What was left:** on overloaded cores it [still crossed twice](late-gateway-drew-a-second-copy.md).

@@ -1,5 +1,6 @@
 package io.tidemark.bulk;
 
+import io.tidemark.core.Role;
 import java.time.Duration;
 import java.util.BitSet;
 
@@ -46,7 +47,9 @@ final class Asker {
       return;
     }
     BulkMessage.Need need;
-    if (anything
+    if (awaitsFellowGateway(now)) {
+      need = BulkMessage.Need.FRESH;
+    } else if (anything
         || !swarm.peers.anyQuick()
         || now - Math.max(joinedAt, puller.peerGaveAt()) > starvationNanos(chunks)) {
       need = BulkMessage.Need.STARVED;
@@ -62,6 +65,15 @@ final class Asker {
               : parent.supply.windowBytes(now) / 2;
       parent.send(new BulkMessage.Ask(chunks, need, (int) Math.min(Integer.MAX_VALUE, bytes)));
     }
+  }
+
+  /** One that is late to answer, or slow for a moment, is no reason to draw a copy from afar. */
+  private boolean awaitsFellowGateway(long now) {
+    return parent.isWide()
+        && site.self.role() == Role.RELAY
+        && !site.isPlaced()
+        && swarm.peers.anyKnown()
+        && now - Math.max(joinedAt, swarm.puller.peerGaveAt()) < LaneLimits.PATIENCE.toNanos();
   }
 
   void onOffer(BulkMessage.Offer offer) {

@@ -85,7 +85,9 @@ final class SwarmChildren {
     if (group.former.size() > INTRODUCTIONS) {
       group.former.removeLast();
     }
-    if (group.members.isEmpty()) {
+    // What has crossed is still in that region, for a gateway that comes late.
+    if (group.members.isEmpty()
+        && !(child.isWide() && child.node.role() == Role.RELAY && !site.isPlaced())) {
       group.given.clear();
     }
     tellIfAlone();

@@ -52,6 +52,11 @@ final class SwarmPeers {
     return named(node) != null;
   }
 
+  /** Whether it has a peer, or has one to dial. */
+  boolean anyKnown() {
+    return !peers.isEmpty() || !known.isEmpty();
+  }
+
   boolean anyQuick() {
     return peers.keySet().stream().anyMatch(peer -> peer.isJoined() && !swarm.puller.isSlow(peer));
   }

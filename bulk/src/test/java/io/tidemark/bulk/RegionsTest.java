@@ -136,6 +136,29 @@ class RegionsTest {
     assertThat(copiesAcross(table)).isLessThan(1.05);
   }
 
+  /** As after a cut, when their dials are repeated at different times. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 1})
+  void aGatewayThatComesLateTakesWhatHasCrossedFromOneThatIsBusy(double share) {
+    startHome(1);
+    List<Member> relays = far(Role.RELAY, 2, 1);
+    Member first = relays.getFirst();
+    Member late = relays.getLast();
+    Table table = fleet.publish(60, 330_000);
+    late.host.pause();
+    Load load = first.load(table);
+    fleet.sim.runUntil(
+        () -> share < 1 ? copiesAcross(table) > share : load.isDone(), Duration.ofSeconds(30));
+    fleet.sim.runFor(Duration.ofMillis(share < 1 ? 0 : 500));
+
+    first.host.pause();
+    late.host.resume();
+    fleet.sim.schedule(Duration.ofSeconds(2), first.host::resume);
+    fleet.finish(List.of(load, late.load(table)));
+
+    assertThat(copiesAcross(table)).isLessThan(1.2);
+  }
+
   @Test
   void aKilledGatewayCostsOnlyWhatItHadUnderWay() {
     assertThat(copiesAcrossWhenAGateway(SimHost::kill)).isLessThan(1.5);

@@ -321,6 +321,7 @@ final class Run {
     for (long end = sim.nanos() + CONVERGE_WITHIN.toNanos();
         !reached.getAsBoolean();
         sim.runFor(Duration.ofMillis(200))) {
+      new ClockOperator(fleet, story).attend();
       if (sim.nanos() > end) {
         throw new AssertionError(
             "%s: not within %d s. %s"

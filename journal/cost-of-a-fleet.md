@@ -23,7 +23,7 @@ Two builds ran side by side on the halves of a 32-core AMD EPYC machine, three t
 The last three columns are medians of whole threads, with the first row's share in them. A relay of 555 such hosts takes 10 to 12% in every row, and 5% with none.
 
 - **0.5.0 costs more here than the 2.3 cores of the real run.** Over half is the collector, which had 16 cores to spread over. We did not trace the difference.
-- **The last row may be a few points low.** An origin is younger when it is measured alone, and so a little slower.
+- **The last row may be a few points low.** An origin is younger when it is measured alone, and so a little slower. With a warm-up of 8 s and 300 hosts, the cost comes out below zero.
 - **Passing over steady hosts gains almost nothing by itself.** It takes 15 points from the chores, and adds 12 to each whole report, for a hash and two more maps.
   So a fleet gains only once `release-5-1` is enabled. Heartbeats were not timed without it: every scan would make the reports whole again.
 - The hosts' reports reach a relay in bundles, so a real relay pays more for them. No host follows a relay here, and nothing scrapes an origin.
@@ -54,6 +54,9 @@ A relay makes a heartbeat only if that gives back the very report. A heartbeat o
 
 **The cost is a second more after a loss.** If a whole report is lost, such as one with a veto, the next is a heartbeat that the origin cannot use. It asks, and the one after comes whole.
 An origin that starts hears the fleet in up to two reports, and not one. Each such request costs all origins a second at the old price, for that table.
+
+In one run with 600 hosts, an origin and a relay of 0.5.0 ran beside this code, and every origin had all hosts live. Once both were upgraded, an origin's intake fell from 12 to 2 Mbit/s.
+An origin that was then killed had no silent host 4 s after it was ready again.
 
 ## What failed
 

@@ -1,6 +1,6 @@
 # What a load costs a host
 
-**A rewrite of 1 GB takes a host 9.8 s of processor where it took 10.3, on a quiet machine that twelve hosts share. The aim of 8 s is missed.** No part has over a quarter of it, and the largest is the compilers, which no flag made cheaper.
+**A rewrite of 1 GB takes a host 9.8 s of processor where it took 10.3, on a quiet machine that twelve hosts share. The aim of 8 s is missed.** No part has over a quarter of it, and the largest is the compilers, where less inlining would save 0.8 s at a price to reads that we have not measured.
 The same work took 20 s on the machines of [the brief's rig](at-real-size.md), and 20 to 30 on a busy one here. So the machine counts for more than anything that we changed.
 
 ## Method
@@ -78,7 +78,7 @@ The sample has a price. Where a share *p* of a shard's rows are equal, it misses
 | Its processor | 14.5, 11.1, 11.7 | 10.7, 10.7, 11.2 |
 | Its worst second, ms | 122, 123, 135 | **148, 146, 168** |
 
-The machine's host was busy in the first and third runs of 0.5.0, so only the second is a fair match. *Now* also has all else that has changed since.
+The machine's host was busy in the first and third runs of 0.5.0, so only the second is a fair match. *Now* also has all else that has changed since. Its worst second ranged from 122 to 170 ms in later runs.
 
 ## Waiting for the budget
 
@@ -92,8 +92,8 @@ The budget took any wait inside a task for a crowd. Tasks also wait for the hype
 | Allow more waiting | It would do so beside a busy bidder too |
 | **Grow slowly, and do not shrink, while a core and an eighth of all stand idle** | Chosen. It counts only the cores that the process may use, and none while its control group meets its quota. A late stream still shrinks it |
 
-It saves no processor, and its gain in time was not measured by itself. Against 0.5.0, a host's idle time after its last chunk fell from 1.3 to 2.6 s to 0.6 to 0.9, and its machine went from 89 or 90% busy to 93 or 94.
-The worst second rose by about 25 ms in those runs, which may well be this rule's price where twelve hosts share a machine.
+**Timed by itself, it showed nothing.** In three runs in turn, the last host served a rewrite after 20.4, 21.8 and 22.1 s with it, and 25.7 (on a busy machine), 20.6 and 21.1 without.
+The worst second was 122, 146 and 170 ms with it, and 173, 169 and 127 without. But there little was left to stage after the download, and under an eighth of the cores stood idle. So the case that it is for was not timed alone.
 
 ## What failed
 
@@ -111,7 +111,17 @@ One run side by side on the busy machine for each group, one host of each kind. 
 | No inlining of streams or of Netty's pipeline | 6.5 | 29.9 |
 | Hardly any work on loops | 5.8 | 28.5 |
 
-What the compiler saves, slower code spends. The best gain 3%, which one run cannot show, and would slow reads for good. So the flags stay.
+From those we concluded that slower code spends what the compiler saves. **That was too quick.** Six runs side by side on the quiet machine, made last, show a gain:
+
+| Seconds, at the mean | First load | Rewrite |
+|---|---|---|
+| **As they are** | 12.52 | 10.28 |
+| `-XX:FreqInlineSize=50 -XX:InlineSmallCode=500` | 11.99 | 9.51, and lower in every run by 0.6 to 0.8 |
+| Hardly any work on loops | 12.23 | 10.04 |
+| Both | 11.89 | 9.43 |
+| Optimising after four times as many calls | 11.61 | 10.03 |
+
+Halving the inlining gains more than all the changes above. But the last such halving [cost a sidecar 2 to 7% of its reads](subscriber-cpu.md#the-compilers) for good, and we did not time reads with this one. So the flags stay until that is done.
 
 | Also tried or weighed | Outcome |
 |---|---|

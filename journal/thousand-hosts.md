@@ -9,3 +9,4 @@
 3. **What do real hosts of ten tables cost an origin, and where does that go?** One machine holds about a hundred such hosts, whose cost is lost in that of 20,000 changes a second.
    1,008 hosts on 42 machines give a profile, and rehearse the next question.
 4. **With 5,000 such hosts, do the origins outlast the loss of every relay, and what do the hosts cost them?** That outage has shown only at this size, which takes 210 machines. It runs once, as hard as the last time.
+5. **Is the tail of a 10 GB rewrite on slow machines gone?** One machine has no slow neighbours, and the disk for six such hosts. 24 hosts on six machines, of which one is held to half its cores, are enough.

@@ -20,6 +20,7 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [The targets at their real size](at-real-size.md) | No wrong answer with 1,000 hosts, a billion rows or 5,000 hosts. Most times miss, and losing every relay at 5,000 stops writes |
 | [10 GB on 100 hosts](hundred-hosts.md) | The swarm keeps its pace. The upload and the build miss their times, and a second rewrite did not fit |
 | [Where the time goes](where-the-time-goes.md) | 10 GB on 972 hosts takes 1.6 times the limit for most, who wait for the origins, and 2.7 for the last, which stage on one thread |
+| [A thousand hosts](thousand-hosts.md) | A rewrite of 1 GB reaches the last in 33 s, against a limit of 13. The hosts' cores are the bottleneck, and the machines decide more than the code |
 | [Adopting only what differs](adoption.md) | A snapshot states each chunk's digest, and a host makes the equal ones from its rows. It helps only a quiet table |
 | [Changing the origins](members.md) | The members are in the log. A change of voters needs both majorities, as the safe start is unsafe without that |
 | [Several tables in one Raft group](tables.md) | Each table has its own ledger, loops and links, and large entries go in pieces. A group for each is an experiment. The targets for idle tables are missed |

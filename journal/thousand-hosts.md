@@ -66,7 +66,7 @@ In each run the last eight hosts were all on one machine, where the same work to
 | A read, ms | 0.115; 1.01 | 0.092; 0.61 | 0.088; 0.55 |
 | A read within a second of its host's switch, ms | 0.114; 1.03 | 0.087; 0.65 | 0.084; 0.60 |
 
-Every check passed in all three, on 3.3 million reads and 3,000 whole tables. The relay that died in the first had 128 children. No leader changed without a fault.
+Every check passed in all three, on 3.3 million reads and 3,000 whole tables. The relay that died had 128 children each time. In the second, a leader handed over with no fault in the first load, as its link seemed choked.
 
 **The worst second came before both faults,** at the commit. A thread on the median machine then waited 476 ms a second for a core. Neither the dead relay nor the dead leader made a worse one.
 

@@ -71,7 +71,6 @@ the build that they were taken on. [The internals](../docs/internals/overview.md
 | [A relay's cost](relay-cost.md) | Fewer frames come in, and its compiler runs at nice 10. It still costs more than in 0.1, and 2,000 children a core is missed |
 | [Losing every relay](losing-every-relay.md) | An origin counts the hosts of all its tables together, and bounds what those in line cost it |
 | [Shedding before sickness](shedding-before-sickness.md) | Hosts give way to Raft's round trips, and for a while the link is not blamed |
-| [Shedding before sickness](shedding-before-sickness.md) | Hosts give way to Raft's round trips, and for a while the link is not blamed |
 | [No relay left](no-relay-left.md) | Origins admit by measured delay; the rest fetch from subscribers, against an origin's hashes |
 | [Failover](failover.md) | A relay takes three full feeds; a subscriber asks both standbys when a frame is late. One pure function chooses parents |
 | [The stream's bytes](stream-bytes.md) | Frames are coded with a dictionary learnt from the log, at zstd's level 1. That is about 100 KB/s, the target |

@@ -93,7 +93,7 @@ class StandInStoriesTest {
       try {
         adoptAnOldDisk(seed);
       } catch (TooLate _) {
-        abort("expected to fail: on seed " + seed + " their downloads keep the origin's link full");
+        abort("failed as expected: on seed " + seed + " downloads keep the origin's link full");
       }
     }
   }

@@ -96,7 +96,7 @@ public final class Worker implements TestExecutionListener {
     String detail = result.getThrowable().map(Throwable::toString).orElse("");
     switch (result.getStatus()) {
       case ABORTED -> {
-        // Only @ExpectedToFail aborts a test with a cause, which is its failure.
+        // Only a test that is expected to fail aborts with a cause, which is its failure.
         boolean failed = result.getThrowable().map(Throwable::getCause).isPresent();
         executionSkipped(test, (failed ? "failed as expected: " : "") + detail);
       }

@@ -3,7 +3,6 @@ package io.tidemark.rig.sim;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.tidemark.core.Health;
 import io.tidemark.core.Slice;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.opentest4j.TestAbortedException;
 
 /**
  * A lone origin with no relay has too narrow a link for its hosts. They have slices, attached
@@ -92,8 +92,8 @@ class StandInStoriesTest {
     for (long seed = 2; seed <= 12; seed++) {
       try {
         adoptAnOldDisk(seed);
-      } catch (TooLate _) {
-        abort("failed as expected: on seed " + seed + " downloads keep the origin's link full");
+      } catch (TooLate late) {
+        throw new TestAbortedException("their downloads keep the origin's link full", late);
       }
     }
   }

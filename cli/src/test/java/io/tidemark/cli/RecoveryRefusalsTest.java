@@ -272,6 +272,21 @@ class RecoveryRefusalsTest extends TableStory {
   }
 
   @Test
+  void norIsOneThatWasTwoRestoresAwayFromTheBackup() throws IOException {
+    create("t");
+    Path night = backUp("--table", "t");
+    loseTheOrigin();
+    run("restore", "--from", night);
+    Path second = backUp("--table", "t");
+    loseTheOrigin();
+    run("restore", "--from", second);
+    erase("t", "k");
+    run("table", "drop", "t", "--yes");
+
+    assertThat(refusal("restore", "--from", night)).contains("dropped had an erasure");
+  }
+
+  @Test
   void theRestoreOfAStandbysBackupSaysWhatItsWritesWaitFor() throws IOException {
     create("t");
     Path night = dir.resolve("night");

@@ -8,7 +8,6 @@ import io.tidemark.client.http.Origins;
 import io.tidemark.transfer.Failure;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 
 /**
  * The tables of a backup's name that a cluster has or had. One that went on from the backup knows
@@ -25,7 +24,7 @@ public final class Namesakes {
   public static void requireErasuresOfDropped(
       List<LastErasure> dropped, Backup backup, List<GivenErasures> given) {
     for (LastErasure last : dropped) {
-      if (last.table().equals(backup.spec().name()) && isKin(last, backup)) {
+      if (last.table().equals(backup.spec().name()) && mayBeKin(last, backup)) {
         Survivors.require(last, "the table that was dropped had", backup, given);
       }
     }
@@ -36,9 +35,8 @@ public final class Namesakes {
       Origins table, Backup backup, List<GivenErasures> given) {
     String name = backup.spec().name();
     try {
-      // A table that was seeded from a third log may be two restores away from the backup.
       lastOf(table)
-          .filter(last -> isKin(last, backup) || last.formerLog() != null)
+          .filter(last -> mayBeKin(last, backup))
           .ifPresent(last -> Survivors.require(last, "this cluster's table has", backup, given));
     } catch (RefusedException e) {
       if (e.code().equals("forbidden") && given.isEmpty()) {
@@ -61,11 +59,13 @@ public final class Namesakes {
         head.cursors());
   }
 
-  /** Whether it is of the backup's log, was seeded from that, or is what that followed. */
-  private static boolean isKin(LastErasure last, Backup backup) {
-    UUID log = backup.logId();
-    return log.equals(last.logId())
-        || log.equals(last.formerLog())
+  /**
+   * Whether it is of the backup's log, or is what that followed. One that was seeded from any log
+   * may be some restores away from the backup.
+   */
+  private static boolean mayBeKin(LastErasure last, Backup backup) {
+    return backup.logId().equals(last.logId())
+        || last.formerLog() != null
         || backup.cursors().sources().stream()
             .anyMatch(source ->
                 source.name().equals(Copy.SOURCE)

@@ -10,6 +10,7 @@ import io.tidemark.node.RunningNode;
 import io.tidemark.server.origin.OriginNode;
 import io.tidemark.server.origin.OriginOptions;
 import io.tidemark.sidecar.SidecarNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,9 +84,12 @@ class KilledUpgradeNightsTest extends ReleaseThreeSite {
     return traces;
   }
 
-  private static void copyFolders(Path from, List<NodeProcess> nodes) throws Exception {
+  /** A node that was closed in this process may be ending a write, so its folder is moved first. */
+  private void copyFolders(Path from, List<NodeProcess> nodes) throws Exception {
     for (NodeProcess node : nodes) {
-      FileTrees.delete(node.dir);
+      if (Files.exists(node.dir)) {
+        FileTrees.delete(Files.move(node.dir, work.resolve("former")));
+      }
       var copy =
           new ProcessBuilder(
               "cp", "-a", from.resolve(nameOf(node)).toString(), node.dir.toString());

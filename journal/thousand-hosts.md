@@ -128,3 +128,26 @@ A build's own origin now loads it before the others. That cost under 0.1 s here,
 | Checks | No wrong answer. **The 5 s were broken** in 15 seconds as traffic began, at up to 8.6 s | All passed |
 
 The first run's machines were 99% busy as 24 cold JVMs on each began to apply changes. A profile of such a host, with no optimising compiler, is flat: applying changes has a fifth, and the ten tables' housekeeping, the shared connection and waking threads most of the rest. Nothing was changed for it.
+
+## Five thousand hosts
+
+This is the run of [the last time](at-real-size.md#five-thousand-hosts), with the same flags and numbers of machines, on 5e7cfec7. Relays had four cores. **Every check passed,** on 10 million reads and 50,000 whole tables.
+Its machines were quick ones: a host took 13% of a core, against 15 then, and under 3% of their cores were stolen at rest. So not all of the gain is the code's.
+
+| To 99% of a region, in the worst second | Then | Now | Target |
+|---|---|---|---|
+| Every relay lost | 31 to 53 s | 1.5 to 2.3 s | 3 s: met |
+| The slowest write to the busiest table; elections | 44 s; many | 117 ms; none | 250 ms; none: met |
+| The quiet table in the rewrite | 1.0 to 2.2 s | 825 to 850 ms | 355 ms: **missed** |
+| The leader's region lost | 1.7 s | 1.3 s | 2 s: met |
+| An origin with no fault, % of a core | 377 | 148 | |
+| What the hosts add to that | 230 | About 75, from the 87 of 1,008 hosts | 25: **missed** |
+
+### What stands in the way
+
+- **A stall of the leader.** In the rewrite's worst second it stood still for 339 ms, while the busiest origin's machine was 83% busy. It was replaced, and a write to the large table waited 575 ms. With 1,008 hosts and no such stall, the quiet table took 230 to 371 ms. The stall's cause was not traced.
+- **The origins' collector.** It took 0.04 of a core at rest with 1,008 hosts. With 5,000 it took 0.2 before the rewrite, 0.8 after it, and 1.3 of 3.2 cores with no relay. Most of that was the old generation.
+  We guess that 50,000 kept reports fill most of `HeapTarget`, which takes no account of the fleet, so that ZGC never rests. [The generator](cost-of-a-fleet.md) did not show it. Try a target that follows the live heap first.
+- **The rewrite took 75 s after its commit to reach all,** for 3 MB a host. Hosts had their chunks within 21 s of the start, and then waited 35 s on machines that were half idle. That run has waves of 5 s, and a fifth of its hosts start cold. We did not trace which wave waited for whom.
+
+All the runs of this page took 752 core-hours, of which this one took 403.
